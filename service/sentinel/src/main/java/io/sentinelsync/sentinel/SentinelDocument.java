@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record SentinelDocument(
         long epoch, long counter, long offset, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests)
         implements ParsedSentinel {
-    /** Absent until the first fence of an epoch. Needs feature level 3. */
+    /** Absent until the first fence of an epoch. */
     public static final String OFFSET_FIELD = "offset";
 
     static final int FORMAT_VERSION = 1;

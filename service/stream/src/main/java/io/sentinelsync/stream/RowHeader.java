@@ -6,7 +6,7 @@ import io.sentinelsync.core.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a compressed row, which needs feature level 3. A Zstandard frame follows, without the magic number, the
+ * The start of a compressed row. A Zstandard frame follows, without the magic number, the
  * dictionary ID and the content size. A plain row is UTF-8 text and has no header, so both forms can be in one bucket.
  *
  * @param dictionaryId names a dictionary of the row's stream, or is {@link #NO_DICTIONARY}

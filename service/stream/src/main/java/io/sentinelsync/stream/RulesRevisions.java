@@ -4,7 +4,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 
 /**
- * Which of a stream's rules apply. The revision is 0 until the rules change in place, which needs feature level 3.
+ * Which of a stream's rules apply. The revision is 0 until the rules change in place.
  *
  * @param applied the revision with which the leader evaluates events and scans
  * @param published the revision of every row of the last checkpoint, with which a gateway must resolve its buckets

@@ -18,8 +18,6 @@ public record FeatureLevel(@JsonValue int value) {
     /** Version 1 of every format. Metadata without a level has this one. */
     public static final FeatureLevel LEVEL_1 = new FeatureLevel(1);
 
-    public static final FeatureLevel LEVEL_2 = new FeatureLevel(2);
-
     public static final FeatureLevel LEVEL_5 = new FeatureLevel(5);
 
     public static final FeatureLevel LEVEL_6 = new FeatureLevel(6);

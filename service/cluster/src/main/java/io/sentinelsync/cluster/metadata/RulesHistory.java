@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes in place of one stream. It needs feature level 3.
+ * The changes in place of one stream.
  *
  * @param revisions in ascending order, from one that a checkpoint has had to the latest. With several, a change is in
  *     progress

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucketFormatVersion how bucket names derive from the rules, which every node compiles by itself
  * @param history null until a deployment changes the stream in place or is held
  * @param tokenPolicies by revision, the policy for which those rules were deployed, if the rule set's policy has since
- *     changed for other rules. A token must satisfy both. Null if there is none; it needs feature level 5
+ *     changed for other rules. A token must satisfy both. Null if there is none
  */
 public record StreamRecord(
         StreamId id,

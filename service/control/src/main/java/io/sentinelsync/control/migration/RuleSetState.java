@@ -130,7 +130,7 @@ public record RuleSetState(
         return active.listRules().size() > 1;
     }
 
-    /** Leaves the record of a stream that has never changed as it is, because a history needs feature level 3. */
+    /** Leaves the record of a stream that has never changed as it is. */
     RuleSetState updateHistory(UnaryOperator<RulesHistory> update) {
         RulesHistory history = update.apply(active.getHistoryOrInitial());
         return history.equals(active.getHistoryOrInitial()) ? this : withActive(active.withHistory(history));
@@ -293,7 +293,7 @@ public record RuleSetState(
         return new RuleSetState(tokenPolicy, active, candidate, checkpointLowerBound);
     }
 
-    /** Removes every {@link StreamRecord#tokenPolicies}, which need feature level 5. */
+    /** Removes every {@link StreamRecord#tokenPolicies}, as in a state that was stored below feature level 5. */
     RuleSetState withoutRevisionPolicies() {
         return updateVersions(stream -> stream.withTokenPolicies(revision -> Optional.empty()));
     }

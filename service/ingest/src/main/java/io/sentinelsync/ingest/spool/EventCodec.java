@@ -38,7 +38,6 @@ public final class EventCodec {
     private static final int SENTINEL = 2;
     private static final int DISCONTINUITY = 3;
 
-    /** Needs feature level 4. */
     private static final int INSERT = 4;
 
     private static final int EVENT_OVERHEAD_BYTES = 64;

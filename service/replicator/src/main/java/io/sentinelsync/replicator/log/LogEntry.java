@@ -42,7 +42,7 @@ public record LogEntry(
                 .toBytes();
     }
 
-    /** Returns the compressed form, which needs feature level 2, unless that is no smaller. */
+    /** Returns the compressed form, unless that is no smaller. */
     public Bytes encodeCompressed() {
         Bytes plain = encode();
         LZ4Compressor compressor = LZ4.fastCompressor();

@@ -42,7 +42,7 @@ public record ChunkRequest(
         return ranges.get(0).channel();
     }
 
-    /** The last field asks a worker of release 0.2.0 to slow down. Later workers follow their node's budget instead. */
+    /** The last field is unused, but a worker of release 0.5 reads it. */
     public void writeTo(BinaryWriter writer) {
         writer.writeList(ranges, PendingRange::writeTo)
                 .writeVarLong(maxDocumentCount)

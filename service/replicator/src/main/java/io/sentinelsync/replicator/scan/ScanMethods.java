@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** The calls from leaders to workers. Calls to another node need feature level 2. */
+/** The calls from leaders to workers. */
 public final class ScanMethods {
     /** The response is empty if the worker has started no read for the request after a while. */
     public static final RpcMethod<ReadRequest, Optional<ChunkDigest>> READ_CHUNK = new RpcMethod<>(

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link SourceView}s between the nodes. Thread-safe. */
 final class SourceViews {
-    /** The marker of a node whose address is not recorded. Nodes of feature level 4 look for it by this ID. */
+    /** The marker of a node whose address is not recorded. Other nodes look for it by this ID. */
     static final String ADDRESS_MARKER_ID = "marker";
 
-    /** The request is whether to read the sentinel. Releases before 0.3.0 do not answer. */
+    /** The request is whether to read the sentinel. */
     private static final RpcMethod<Boolean, SourceView> GET_VIEW = new RpcMethod<>(
             "sentinel.getSourceView", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, Codec.ofJson(SourceView.class));
 
-    /** Returns whether the node has a recorded address and finds the request's nonce there. Needs feature level 4. */
+    /** Returns whether the node has a recorded address and finds the request's nonce there. */
     private static final RpcMethod<Long, Boolean> FIND_MARKER = new RpcMethod<>(
             "sentinel.findMarker", TrafficClass.CONTROL, Codec.ofJson(Long.class), RpcMethod.ACKNOWLEDGEMENT);
 

@@ -76,7 +76,7 @@ public final class BucketStore implements AutoCloseable {
         return partitions;
     }
 
-    /** From now on stores a row once for all its buckets. Nodes of feature level 1 cannot read that. */
+    /** From now on stores a row once for all its buckets. Stores from feature level 1 have it once per bucket. */
     public void enableSharedRows() {
         sharesRows = true;
     }

@@ -16,7 +16,7 @@ record PackedPayload(long opId, int partition, Bytes rowKey, Bytes data) {
         return rowKey.equals(other.rowKey) && data.equals(other.data);
     }
 
-    /** Marks the row as that of the pack's previous element, by a negative ID. Requires feature level 2. */
+    /** Marks the row as that of the pack's previous element, by a negative ID. */
     void writeReferenceTo(BinaryWriter writer) {
         writer.writeLong(-opId).writeByte(partition);
     }

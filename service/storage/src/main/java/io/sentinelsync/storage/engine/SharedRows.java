@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of {@link Families#PAYLOADS} for a row that several buckets share. Requires feature level 2.
+ * The records of {@link Families#PAYLOADS} for a row that several buckets share.
  *
  * <p>The row's ID is a hash of its content, and the row is stored once under that ID. Each payload holds a
  * <em>reference</em> with that ID instead of the row. For each payload there is also a <em>backlink</em>, a record that

@@ -3,7 +3,6 @@ package io.sentinelsync.storage.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -85,9 +84,7 @@ final class ActiveStore {
 
     /** Moves the store toward the partitions that {@code metadata} assigns to this node, and starts due maintenance. */
     void reconcileStore(MetadataView metadata) {
-        if (metadata.isEnabled(FeatureLevel.LEVEL_2)) {
-            store.enableSharedRows();
-        }
+        store.enableSharedRows();
         PartitionMap map = PartitionMap.readFrom(metadata);
         if (map.version() == 0) {
             return;

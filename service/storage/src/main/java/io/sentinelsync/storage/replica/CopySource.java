@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 
 /** The sessions through which peers copy partitions from this node. Thread-safe and blocking. */
 final class CopySource {
-    /** A request with this chunk index only keeps its session open. Releases up to 0.4.0 refuse it without an effect. */
+    /** A request with this chunk index only keeps its session open. */
     static final long KEEPALIVE_INDEX = -1;
 
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
