@@ -41,6 +41,7 @@ class CollectionPollTest extends ScenarioTestBase {
         source.frozenReadState = null;
         source.beforeChunkRead = () -> {};
         source.beforePoll = () -> {};
+        stream.checker.unreportedChanges.recordEndOfFault(loop.getNanos());
         assertResnapshotsOnce(ReplicatorError.COLLECTION_REPLACED);
     }
 

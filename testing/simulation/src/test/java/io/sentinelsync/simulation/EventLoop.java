@@ -3,6 +3,7 @@ package io.sentinelsync.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -14,6 +15,10 @@ import java.util.random.RandomGenerator;
 /** Virtual time and the only source of randomness, so that a seed determines a whole run. */
 final class EventLoop {
     private record Task(long dueNanos, long sequence, Runnable action) {}
+
+    private static final Instant ORIGIN = Instant.parse("2027-01-01T00:00:00Z");
+
+    final Coroutines coroutines = new Coroutines();
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
@@ -29,6 +34,10 @@ final class EventLoop {
 
     long getNanos() {
         return nowNanos;
+    }
+
+    Instant getInstant() {
+        return ORIGIN.plusNanos(nowNanos);
     }
 
     RandomGenerator getRandom() {
@@ -65,14 +74,17 @@ final class EventLoop {
     /** Returns whether {@code condition} became true within {@code timeout}. */
     boolean runUntil(BooleanSupplier condition, Duration timeout) {
         long deadlineNanos = nowNanos + timeout.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (tasks.isEmpty() || tasks.element().dueNanos() > deadlineNanos) {
+        var isMet = new AtomicBoolean();
+        coroutines.runTasks(() -> {
+            isMet.set(condition.getAsBoolean());
+            if (isMet.get() || tasks.isEmpty() || tasks.element().dueNanos() > deadlineNanos) {
                 return false;
             }
             Task task = tasks.remove();
             nowNanos = task.dueNanos();
             task.action().run();
-        }
-        return true;
+            return true;
+        });
+        return isMet.get();
     }
 }

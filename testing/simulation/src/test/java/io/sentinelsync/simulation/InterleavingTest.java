@@ -140,7 +140,7 @@ class InterleavingTest extends ScenarioTestBase {
     @ValueSource(booleans = {false, true})
     void ignoresOldRepairFromPausedNode(boolean updatesComplement) {
         List<Runnable> pausedRepairs = new ArrayList<>();
-        simulation.writers.get(0).repairSender = pausedRepairs::add;
+        simulation.writers.get(0).store.repairSender = pausedRepairs::add;
         source.overwriteCounter(counter -> counter / 2, updatesComplement);
         simulation.runUntil(() -> !pausedRepairs.isEmpty());
         Collections.reverse(simulation.writers);

@@ -169,7 +169,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     @Override
     public void reportDamage(long epoch, String reason) {
         if (!simulation.drawMessageFault()) {
-            simulation.metadata.updateEpoch(latest -> latest.applyDamage(epoch), () -> {});
+            simulation.writers.get(1).getUpdater().reportDamage(epoch, reason);
         }
     }
 

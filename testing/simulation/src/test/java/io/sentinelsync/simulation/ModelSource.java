@@ -37,6 +37,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 
@@ -302,10 +303,17 @@ final class ModelSource {
     }
 
     Commit writeSentinel(SentinelDocument sentinel) {
-        Commit commit = writeSentinel(sentinel.toBytes());
-        sentinelWritesByCounter
-                .computeIfAbsent(sentinel.counter(), counter -> new ArrayList<>())
-                .add(commit);
+        return writeSentinel(sentinel.toBsonDocument());
+    }
+
+    /** Unlike the encoded sentinel of a foreign write, this one may become a checkpoint if it is well-formed. */
+    Commit writeSentinel(BsonDocument sentinel) {
+        Commit commit = writeSentinel(RawBson.encodeDocument(sentinel));
+        if (SentinelDocument.parse(commit.sentinel) instanceof SentinelDocument document) {
+            sentinelWritesByCounter
+                    .computeIfAbsent(document.getCheckpointCounter(), counter -> new ArrayList<>())
+                    .add(commit);
+        }
         return commit;
     }
 
@@ -327,8 +335,8 @@ final class ModelSource {
 
     /** Writes the sentinel of {@code earlier} again, as an update of an unrelated field or an import of a dump does. */
     void rewriteSentinel(Commit earlier) {
-        if (SentinelDocument.parse(earlier.sentinel) instanceof SentinelDocument document) {
-            writeSentinel(document);
+        if (SentinelDocument.parse(earlier.sentinel) instanceof SentinelDocument) {
+            writeSentinel(RawBson.wrapDocument(earlier.sentinel));
         }
     }
 
@@ -481,9 +489,12 @@ final class ModelSource {
 
     private Commit selectReadState() {
         checkAvailable();
-        return frozenReadState != null
-                ? frozenReadState
-                : drawRecentCommit(loop.drawChance(0.3) ? maxReadLagCommits : 0);
+        return frozenReadState != null ? frozenReadState : drawServerState();
+    }
+
+    /** Returns the state of the server that a read reaches, which can lag. */
+    Commit drawServerState() {
+        return drawRecentCommit(loop.drawChance(0.3) ? maxReadLagCommits : 0);
     }
 
     private void writeDocument(String collection, int id, ModelDocument document) {

@@ -71,7 +71,7 @@ final class PromiseChecker {
     private final Map<Long, Long> sequenceByRequest = new HashMap<>();
     private final Set<Long> unansweredRequests = new HashSet<>();
 
-    private final UnreportedChanges unreportedChanges;
+    final UnreportedChanges unreportedChanges;
 
     /** For each checkpoint that differs from the source, the stale version with the oldest change that it needs as an excuse. */
     private final NavigableMap<Long, StaleVersion> staleCheckpoints = new TreeMap<>();

@@ -70,6 +70,15 @@ final class RandomScenario {
     }
 
     Simulation runScenario() {
+        try {
+            runPhases();
+            return simulation;
+        } finally {
+            loop.coroutines.cancelCoroutines();
+        }
+    }
+
+    private void runPhases() {
         RandomGenerator random = loop.getRandom();
         simulation.limits = new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4));
         simulation.workerLimits = new WorkerLimits(
@@ -113,7 +122,6 @@ final class RandomScenario {
         if (seed % (simulation.spools.isEmpty() ? SEEDS_PER_IDLE_RUN : SEEDS_PER_IDLE_RUN_WITH_SPOOLS) == 0) {
             runIdleHours();
         }
-        return simulation;
     }
 
     private void stopFaultsAndConverge() {
@@ -125,8 +133,8 @@ final class RandomScenario {
         assertThat(Duration.ofNanos(loop.getNanos() - stoppedAtNanos))
                 .as("recovery time")
                 .isLessThan(MAX_RECOVERY_TIME);
-        if (!losesHistory && unreportedChanges == null) {
-            assertThat(countResnapshots()).as("re-snapshots without a cause").isZero();
+        if (!losesHistory && unreportedChanges == null && countResnapshots() > 0) {
+            throw new PromiseChecker.Violation("P5: resnapshotCount=%d has no cause".formatted(countResnapshots()));
         }
     }
 

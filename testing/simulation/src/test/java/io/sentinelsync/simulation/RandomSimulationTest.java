@@ -29,6 +29,7 @@ class RandomSimulationTest {
             .put(Defect.ANSWER_WITHOUT_CATALOG_CHECK, "P3: .* lacks the unreported change .*")
             .put(Defect.CHECK_IGNORES_REFERENCE_KEYS, "P3: .* lacks the unreported change .*")
             .put(Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS, "P2: .*")
+            .put(Defect.DAMAGE_IS_CONFIRMED_BY_STALE_READ, "P5: .* has no cause")
             .put(Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*")
             .put(Defect.EVENT_APPLIED_TWICE, "P1: .*")
             .put(Defect.MISSING_REMOVE, "P[12]: .*")
@@ -94,19 +95,15 @@ class RandomSimulationTest {
             mode = EnumSource.Mode.EXCLUDE,
             names = {"NONE", "REOPEN_IS_NOT_REPORTED", "WORKER_REUSES_EARLIER_READ"})
     void findsIntroducedDefect(Defect defect) {
-        Optional<Failure> failure = LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
-                .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), selectVariant(defect)))
-                .flatMap(Optional::stream)
-                // With some seeds, a stale spool only causes a re-snapshot, which the scenario rejects too. The checker
-                // must also find the wrong rows.
-                .filter(found ->
-                        defect != Defect.SPOOL_KEEPS_FIRST_RULES || found.cause() instanceof PromiseChecker.Violation)
-                .findFirst();
-
-        assertThat(failure).isPresent();
-        assertThat(failure.orElseThrow().cause())
-                .isInstanceOf(PromiseChecker.Violation.class)
-                .hasMessageMatching(VIOLATED_PROMISES.get(defect));
+        // With some seeds, a defect breaks another promise first. The checker must also find the expected violation.
+        assertThat(LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
+                        .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), selectVariant(defect)))
+                        .flatMap(Optional::stream)
+                        .filter(failure -> failure.cause() instanceof PromiseChecker.Violation violation
+                                && violation.getMessage().matches(VIOLATED_PROMISES.get(defect)))
+                        .findFirst())
+                .as("a violation that matches \"%s\"", VIOLATED_PROMISES.get(defect))
+                .isPresent();
     }
 
     @Test

@@ -62,5 +62,6 @@ class ReadTimeImageTest {
         simulation.source.lagsByOneBump = false;
 
         simulation.awaitConvergence();
+        simulation.loop.coroutines.cancelCoroutines();
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,6 +56,11 @@ class RulesChangeTest {
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("simulation.firstSeed", 1);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.scenarioSeedCount", 25));
+    }
+
+    @AfterEach
+    void cancelCoroutines() {
+        loop.coroutines.cancelCoroutines();
     }
 
     @Test

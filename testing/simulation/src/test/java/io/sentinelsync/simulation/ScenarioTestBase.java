@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Starts each scenario with one stream that is current on a collection of {@link #DOCUMENT_COUNT} documents. */
@@ -53,6 +54,11 @@ abstract class ScenarioTestBase {
         loop.runFor(Duration.ofSeconds(1));
         stream.events.clear();
         firstSnapshotEntryCount = stream.entries.size();
+    }
+
+    @AfterEach
+    void cancelCoroutines() {
+        loop.coroutines.cancelCoroutines();
     }
 
     List<LogEntry> listNewEntries() {

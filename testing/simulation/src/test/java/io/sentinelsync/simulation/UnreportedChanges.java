@@ -42,9 +42,15 @@ final class UnreportedChanges {
     private final List<StaleVersion> versions = new ArrayList<>();
 
     private final ModelSource source;
+    private long faultEndNanos = Long.MIN_VALUE;
 
     UnreportedChanges(ModelSource source) {
         this.source = source;
+    }
+
+    /** Restarts {@link #MAX_DETECTION_TIME} after a scripted fault that has prevented every detection. */
+    void recordEndOfFault(long nowNanos) {
+        faultEndNanos = nowNanos;
     }
 
     void recordChange(Commit change, String collection) {
@@ -85,7 +91,8 @@ final class UnreportedChanges {
                 }
             }
             if (write.equals(version.change())
-                    && checkpoint.nanos - source.findReplicationNanos(write) <= MAX_DETECTION_TIME.toNanos()
+                    && checkpoint.nanos - Math.max(faultEndNanos, source.findReplicationNanos(write))
+                            <= MAX_DETECTION_TIME.toNanos()
                     && !writtenDocuments.contains(version.document())
                     && !rescannedCollections.contains(version.document().collection())) {
                 newestFirst.add(version);
