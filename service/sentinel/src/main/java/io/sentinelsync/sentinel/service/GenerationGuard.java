@@ -8,12 +8,12 @@ import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
-import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.LostProgress;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class GenerationGuard {
     private final Metadata metadata;
     private final EventLog eventLog;
+    private final AtomicBoolean isComparingProgress = new AtomicBoolean();
 
     /** The highest generations of the metadata since it was verified, or null if it is not verified. */
     @GuardedBy("this")
@@ -110,6 +111,12 @@ final class GenerationGuard {
             }
             compared = comparison.join();
         }
+        if (!isVerified() && LostProgress.isSentinelAhead(compared, sentinel)) {
+            // The copy of a node that has just restarted is usually stale, and its readers must start without a
+            // metadata quorum. A later read verifies the metadata.
+            compareProgress(sentinel);
+            return;
+        }
         boolean isNewCluster = SentinelEpoch.readFrom(compared).epoch() == 0;
         if (isNewCluster || SentinelDocument.parse(sentinel) instanceof SentinelDocument) {
             acceptIfCurrent(compared, recorded);
@@ -177,16 +184,23 @@ final class GenerationGuard {
 
     /** Makes connecting clients wait for a checkpoint of {@code epoch}, because they can hold one that the streams lack (I7). */
     static void withholdEarlierCheckpoints(MetadataView metadataView, MetadataChanges changes, SentinelEpoch epoch) {
-        long lowerBound = CheckpointIds.fromCounter(epoch.firstCounter() - 1);
-        for (RuleSetRecord ruleSet : metadataView.list(RuleSetRecord.TABLE)) {
-            changes.put(RuleSetRecord.TABLE.getKey(ruleSet.name()), ruleSet.withLowerBoundAtLeast(lowerBound));
-        }
+        LostProgress.raiseLowerBounds(metadataView, changes, CheckpointIds.fromCounter(epoch.firstCounter() - 1));
     }
 
     static ServiceException createUnverifiedError() {
         return new ServiceException(
                 SentinelError.METADATA_UNVERIFIED,
                 "No running node has compared the metadata with an intact sentinel, so it may be from a backup.");
+    }
+
+    /** Starts one update at a time, because an unverified writer reads the sentinel before each bump. */
+    private void compareProgress(@Nullable Bytes sentinel) {
+        if (isComparingProgress.compareAndSet(false, true)) {
+            // The next read repeats a failed comparison.
+            Futures.onCompletion(
+                    metadata.update((latest, changes) -> LostProgress.recordIfLost(latest, changes, sentinel)),
+                    (updated, failure) -> isComparingProgress.set(false));
+        }
     }
 
     /** The update reads linearizably after the sentinel was read, so a stale copy holds nothing. */

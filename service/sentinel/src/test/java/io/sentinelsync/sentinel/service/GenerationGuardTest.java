@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -59,6 +60,53 @@ class GenerationGuardTest {
         original.writeBump();
         Node restored = startFromBackup();
         assertThat(restored.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
+
+        restored.guard.refreshState();
+
+        assertThat(restored.findRefusalCode("north")).isNull();
+        assertThat(restored.getLowerBound()).isZero();
+    }
+
+    @Test
+    void withholdsOldCheckpointsAfterRestoreOfBackupThatLacksProgress() {
+        original.metadata.update(ProgressGeneration::incrementGeneration);
+        long lostId = original.writeBump().getCheckpointId();
+        Node restored = startFromBackup();
+
+        restored.guard.refreshState();
+        assertThat(restored.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
+        restored.guard.refreshState();
+
+        assertThat(restored.findRefusalCode("north")).isNull();
+        assertThat(restored.getLowerBound()).isEqualTo(lostId);
+        assertThat(restored.writeBump().getCheckpointId()).isGreaterThan(restored.getLowerBound());
+    }
+
+    @Test
+    void withholdsNoCheckpointAfterPowerLossAlthoughCopyOfMetadataLacksProgress() {
+        original.metadata.update(ProgressGeneration::incrementGeneration);
+        original.writeBump();
+        original.metadata.staleCopy = backup;
+        var restarted = new Node(CLUSTER_ID, original.metadata);
+        original.metadata.hasQuorum = false;
+        restarted.writeBump();
+        original.metadata.hasQuorum = true;
+
+        restarted.guard.refreshState();
+        original.metadata.staleCopy = null;
+        restarted.guard.refreshState();
+
+        assertThat(restarted.findRefusalCode("north")).isNull();
+        assertThat(restarted.getLowerBound()).isZero();
+    }
+
+    /** The limit: the sentinel equals that after a power loss before which the stream lagged by one bump. */
+    @Test
+    void cannotDetectBackupOfCurrentProgressGeneration() {
+        original.metadata.update(ProgressGeneration::incrementGeneration);
+        backup = original.metadata.getView();
+        original.writeBump();
+        Node restored = startFromBackup();
 
         restored.guard.refreshState();
 
