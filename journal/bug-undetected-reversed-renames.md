@@ -14,7 +14,7 @@ index is certain to tell them apart, which `verify` and `stream resnapshot` do.
 The first row also covers a cursor that opens while the collection has its temporary name, and a temporary name that is itself replicated.
 
 A scan has one such pair. Both renames fall between the two lookups of a read, whose query then returns nothing; or the range is empty. The scan assumes the latter
-(`UndetectableViolationTest.keepsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups`). Reading twice would only require a second pair of renames.
+(`UndetectableViolationTest.omitsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups`). Reading twice would only require a second pair of renames.
 
 **Two remedies that were built and discarded.** Both exclude no name, so that the cursor receives the writes of the first two rows. Each ran once, on a busy machine, with
 `bench --workload workloads/peak.yaml --scale-down --no-pinning --scale 0.02 --nodes 3 --cold-data 0 --hot-data 0.1 --warmup 15 --duration 20`. That workload inserts 23 documents a second into
