@@ -7,3 +7,4 @@
 - **Fix.** It takes the active one if the new stream has no users and the deployment accepts no further tokens.
 - **Test.** `InPlaceCommandTest.discardsStreamOfMistypedAudienceAtItsCorrection` failed without the fix.
 - **Cost.** None.
+- **Later.** A further audience [no longer needs a new stream](bucket-names.md), so the fix was deleted. The test is now `correctsMistypedAudienceOfChangedStreamWithoutMigration`.

@@ -21,5 +21,8 @@ builds a new stream, and the old one keeps its policy (`RuleSetState.exposesEarl
 It costs a migration, even if the change in place removed no row, because the metadata no longer has the earlier rules. The added audience gets 401 until its user has moved.
 Below feature level 5 the deployment is refused.
 
-**Still open.** A new client of an audience for which the earlier rules were deployed can still download their rows in those cases.
-`newClientSkipsVersionsThatAreSupersededBeyondThePageLookahead` is expected to fail. An unbounded search was rejected by reading: a page's time would grow with its bucket, and a read has 5 s.
+**What that left.** A new client of an audience for which the earlier rules were deployed could still download their rows in those cases, and so could a user whom the new rules granted the bucket.
+An unbounded search was rejected by reading: a page's time would grow with its bucket, and a read has 5 s.
+
+**Final fix.** A bucket that loses rows [gets a new name](bucket-names.md). That replaced `exposesEarlierRows` and its migration. The expected failure
+`newClientSkipsVersionsThatAreSupersededBeyondThePageLookahead` became `sendsNoHistoryBelowResumeFloorBeforeTheSweep`: above the floor, such a row is now history of the same queries.

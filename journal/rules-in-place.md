@@ -20,7 +20,7 @@ position and scan everything.
 
 **Bucket names are matched, not hashed.** Names derived from a hash of the queries would rename the buckets of every stored stream, and would rename a shared bucket when one of its tables
 changes. So the compiler's names stay, and each revision stores the renaming that keeps the previous names. The scope is computed after the renaming, so a poor match costs
-a larger scan, or a migration, and never a wrong row.
+a larger scan, or a migration, and never a wrong row. That overlooked a bucket's history, which a kept name exposes; see [bucket names](bucket-names.md).
 
 **The holds run in the deployment's request,** on the changed collections as read from the source, and on the stored rows of all others. Held rules are only text in the metadata, and
 `confirm` and `rollback` plan them again.
