@@ -8,6 +8,6 @@
 - **Test.** `ClusterIdentityIT.reportsOwnerOfSourceInDoctor` failed without the fix.
 - **Cost.** One more read, and a warning on each node that is added to a cluster.
 - **Limit.** A sentinel of release 0.1.0 names no owner, and passes.
-- **Still open.** An independent model tester deleted the other cluster's sentinel. The node stayed refused, as the metadata records that owner, but `doctor` reported
-  "The source database names no owner" and exited with 0. `SourceOwnerCheck` does not read that record; `status` shows the refusal. No fix was attempted.
-  `SourceOwnerCheckTest.reportsRecordedForeignOwnerAfterSentinelIsDeleted` is expected to fail.
+- **Second fix.** An independent model tester deleted the other cluster's sentinel. The node stayed refused, as the metadata records that owner, but `doctor` reported
+  "The source database names no owner" and exited with 0. `SourceOwnerCheck` now reads that record from the node's copy of the metadata.
+  `SourceOwnerCheckTest.reportsRecordedForeignOwnerAfterSentinelIsDeleted` failed without it.

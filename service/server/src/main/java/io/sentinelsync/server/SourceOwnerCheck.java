@@ -3,6 +3,7 @@ package io.sentinelsync.server;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
+import io.sentinelsync.sentinel.service.ForeignOwnerRecord;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
 import io.sentinelsync.source.SentinelStore;
@@ -19,9 +20,29 @@ public final class SourceOwnerCheck {
         try {
             return SentinelOwner.readFrom(store.readSentinel())
                     .map(owner -> compareClusterIds(owner, settings))
-                    .orElseGet(() -> new Finding(CHECK_NAME, Severity.OK, "The source database names no owner.", ""));
+                    .orElseGet(() -> checkRecordedOwner(settings));
         } catch (SourceException e) {
             return e.toFinding(CHECK_NAME);
+        }
+    }
+
+    /** A node stays refused after the sentinel of another owner is deleted, because its metadata records that owner. */
+    private static Finding checkRecordedOwner(ClusterSettings settings) {
+        try {
+            return ForeignOwnerRecord.findRefusal(ReplicatedMetadata.readStoredView(settings.getMetadataDirectory()))
+                    .map(refusal -> new Finding(
+                            CHECK_NAME,
+                            Severity.ERROR,
+                            "The source database names no owner, but this node has recorded another one: "
+                                    + refusal.getMessage(),
+                            "If that owner no longer exists, run `cluster take-over`."))
+                    .orElseGet(() -> new Finding(CHECK_NAME, Severity.OK, "The source database names no owner.", ""));
+        } catch (IOException e) {
+            return new Finding(
+                    CHECK_NAME,
+                    Severity.WARNING,
+                    "The source database names no owner, and this node's metadata cannot be read: %s.".formatted(e),
+                    "Run this command as the node's user.");
         }
     }
 

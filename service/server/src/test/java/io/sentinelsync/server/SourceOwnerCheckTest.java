@@ -23,19 +23,15 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceOwnerCheckTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String REFUSAL_KEY_NAME = "foreign-owner";
 
-    /** Has the JSON fields of the package-private {@code ForeignOwnerRecord}. */
+    /** Has the JSON fields of {@code ForeignOwnerRecord}, whose key is package-private. */
     record StoredRefusal(List<SourceAddress> addresses, String message) {}
 
     @Test
-    @ExpectedToFail(
-            value = "The check ignores the recorded refusal; see journal/bug-doctor-ignores-source-owner.md",
-            withExceptions = AssertionError.class)
     void reportsRecordedForeignOwnerAfterSentinelIsDeleted(@TempDir Path directory) {
         ClusterSettings settings = createRefusedNode(directory);
         SentinelStore emptyStore = Reflection.newProxy(SentinelStore.class, (proxy, method, arguments) -> null);

@@ -16,11 +16,11 @@ import java.util.Optional;
  * @param addresses the recorded addresses of the database at that time
  * @param message the node's refusal, which names the owner
  */
-record ForeignOwnerRecord(List<SourceAddress> addresses, String message) {
+public record ForeignOwnerRecord(List<SourceAddress> addresses, String message) {
     static final MetadataKey<ForeignOwnerRecord> KEY = new MetadataKey<>("foreign-owner", ForeignOwnerRecord.class);
 
     /** Returns the stored refusal, unless the cluster has since moved to another database. */
-    static Optional<ServiceException> findRefusal(MetadataView metadata) {
+    public static Optional<ServiceException> findRefusal(MetadataView metadata) {
         return metadata.get(KEY)
                 .filter(record -> record.addresses().stream().anyMatch(SourceRecord.readFrom(metadata)::hasAddress))
                 .map(record -> new ServiceException(SentinelError.SOURCE_OWNED, record.message()));
