@@ -16,6 +16,7 @@
   sampled user subscribes to it. `reportsMistypedKeyOfFunctionResultWithoutUsers`, `reportsOnlyMistypedKeyOfIteratedClaimWithoutUsers` and
   `reportsMistypedStreamNameWithoutSubscribers` failed without it. An intended rename needs `confirm` in that state, and so does a known key that is read through another function.
 - **Limits.** Without users, a wrong claim that another rule already reads passes, and so does a misspelled value with which a claim is compared.
-- **Still open.** An independent model tester found two more deployments that pass without users: a misspelled key in `lower(key) = 'region'` on `json_each`, and the removal of
-  `auto_subscribe` from a sync stream. No fix was attempted. `UserLossesTest.reportsMistypedKeyThatIsComparedThroughFunctionWithoutUsers` and
-  `reportsRemovedAutoSubscribeWithoutUsers` are expected to fail.
+- **Fourth fix.** An independent model tester found two more deployments that passed without users: a misspelled key in `lower(key) = 'region'` on `json_each`, and the removal of
+  `auto_subscribe` from a sync stream. Now an expression counts if any part of it yields keys, and a sync stream that loses `auto_subscribe` is held.
+  `UserLossesTest.reportsMistypedKeyThatIsComparedThroughFunctionWithoutUsers` and
+  `reportsRemovedAutoSubscribeWithoutUsers` failed without it. An intended removal needs `confirm` in that state.

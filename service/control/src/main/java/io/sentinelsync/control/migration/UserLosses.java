@@ -136,6 +136,8 @@ final class UserLosses {
         if (users.isEmpty()) {
             reasons.addAll(describeUncheckedParameters(
                     serving.rules(), candidate.rules().getPlan()));
+            reasons.addAll(describeRemovedAutoSubscribe(
+                    serving.rules().getPlan(), candidate.rules().getPlan()));
             return reasons;
         }
         Multiset<UserGroup> members = HashMultiset.create();
@@ -204,6 +206,24 @@ final class UserLosses {
                 : List.of(
                         "Existing tables would depend on %s, which the current rules do not read. No client has connected since the gateways started, so a misspelled name cannot be detected."
                                 .formatted(String.join(", ", parameters)));
+    }
+
+    /** Returns a sentence if a sync stream loses {@code auto_subscribe}. Only a user's request can show that clients subscribe to it. */
+    private static List<String> describeRemovedAutoSubscribe(Plan serving, Plan candidate) {
+        Set<String> names = listStreamNames(serving, true);
+        names.retainAll(listStreamNames(candidate, false));
+        return names.isEmpty()
+                ? List.of()
+                : List.of(
+                        "The sync streams %s would lose auto_subscribe. No client has connected since the gateways started, so clients that do not subscribe to them cannot be detected."
+                                .formatted(names));
+    }
+
+    private static Set<String> listStreamNames(Plan plan, boolean hasAutoSubscribe) {
+        return plan.definitions().stream()
+                .filter(definition -> definition.isDefault() == hasAutoSubscribe)
+                .map(Plan.Definition::name)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /**
@@ -277,8 +297,12 @@ final class UserLosses {
     private static boolean isParameterAccess(Expr node) {
         if (node instanceof Expr.Call call) {
             // Edition 1 reads a parameter with an operator on the whole request object, whose path is empty.
+            boolean isConnective = call.operator() == Operator.AND || call.operator() == Operator.OR;
             return EXTRACTION_OPERATORS.contains(call.operator())
-                    || call.arguments().stream().anyMatch(UserLosses::yieldsKeys)
+                    || (!isConnective
+                            && call.arguments().stream()
+                                    .flatMap(Expr::streamNodes)
+                                    .anyMatch(UserLosses::yieldsKeys))
                     || (call.arguments().get(0) instanceof Expr.Parameter object
                             && object.path().isEmpty());
         }

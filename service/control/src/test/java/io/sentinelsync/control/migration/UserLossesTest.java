@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UserLossesTest {
     private static final int USER_COUNT = 20;
@@ -140,9 +139,6 @@ class UserLossesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A function hides the comparison with the key; see journal/bug-mistyped-claim-without-clients.md",
-            withExceptions = AssertionError.class)
     void reportsMistypedKeyThatIsComparedThroughFunctionWithoutUsers() {
         String rules = RULES.replace(
                 "owner = auth.parameter('employee')",
@@ -154,9 +150,6 @@ class UserLossesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only sampled users reveal it; see journal/bug-mistyped-claim-without-clients.md",
-            withExceptions = AssertionError.class)
     void reportsRemovedAutoSubscribeWithoutUsers() {
         String rules = RULES.replace("own:\n    auto_subscribe: true", "own:");
 
