@@ -69,10 +69,12 @@ groups:
     labels: {severity: warning}
     annotations: {summary: A stream is behind the source}
   - alert: SlowConfirmations
-    expr: histogram_quantile(0.99, sum by (le) (rate(sentinelsync_gateway_confirmation_seconds_bucket[2m]))) > 0.25
+    expr: >-
+      histogram_quantile(0.99, sum by (le) (rate(sentinelsync_gateway_confirmation_seconds_bucket[2m])))
+      > 0.25 + 3 * (min(sentinelsync_spool_source_latency_seconds > 0) <= 1.25 or vector(0))
     for: 5m
     labels: {severity: warning}
-    annotations: {summary: The p99 of confirmations exceeds 250 ms}
+    annotations: {summary: The p99 of confirmations exceeds the source's share by 250 ms}
   - alert: DocumentsRejected
     expr: max by (rule_set, stream) (sentinelsync_replicator_rejected_documents) > 0
     for: 0s

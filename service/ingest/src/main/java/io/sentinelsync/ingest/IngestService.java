@@ -77,6 +77,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs this node's spool while the metadata places one on it, and connects the node's streams to all spools. */
 public final class IngestService implements AutoCloseable {
+    public static final String SOURCE_LATENCY_METER = "sentinelsync.spool.source.latency.seconds";
+
     private final ClusterClient cluster;
     private final EventLog events;
     private final MeterRegistry meters;
@@ -87,6 +89,7 @@ public final class IngestService implements AutoCloseable {
     private final IngestSettings settings;
     private final SpoolSettings spoolSettings;
     private final NodeEnvironment environment = new NodeEnvironment();
+    private final SourceLatencyProbe latencyProbe = new SourceLatencyProbe(new SecureRandom().nextLong());
     private final SpoolDirectory directory;
     private final @Nullable MetadataView unconfirmedMetadata;
     private final ProvisionalSegments provisionalSegments;
@@ -153,6 +156,9 @@ public final class IngestService implements AutoCloseable {
             SpoolMethods.Registry registry = cluster.rpc()::register;
             // A read can wait in the spool while the reader reconnects.
             SpoolNode.registerHandlers(registry.withReplyCheck(this::checkEventsVerified), this::getSpoolNode);
+            Gauge.builder(SOURCE_LATENCY_METER, () -> latencyProbe.computeLatencyNanos(System.nanoTime()) / 1e9)
+                    .description("The time from a barrier's request until this node's reader has it; 0 if unmeasured")
+                    .register(meters);
         }
         subscription = cluster.metadata().subscribe(metadataView -> executor.execute(this::reconcileSpool));
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
@@ -543,7 +549,7 @@ public final class IngestService implements AutoCloseable {
         }
     }
 
-    /** Runs the fetches of a cursor on the pool, and traces the bumps that they return. */
+    /** Runs the fetches of a cursor on the pool, and traces and times the bumps that they return. */
     private final class PooledCursor implements AsyncCursor {
         private final ChangeCursor cursor;
 
@@ -568,6 +574,11 @@ public final class IngestService implements AutoCloseable {
                         && SentinelDocument.parse(change.document()) instanceof SentinelDocument bump
                         && bump.counter() <= CheckpointIds.MAX_COUNTER) {
                     trace.recordEvent(TracePoint.BUMP_READ, bump.getCheckpointId(), 0, nowNanos);
+                    if (cursor instanceof ReaderCursor) {
+                        latencyProbe
+                                .observeBump(bump, nowNanos)
+                                .ifPresent(barrier -> sentinel.requestBarrier(barrier.streamId(), barrier.nonce()));
+                    }
                 }
             }
             return batch;

@@ -38,6 +38,7 @@ public record Condition(
         NODE_REMOVING,
         SOURCE_REFUSED,
         SOURCE_UNREACHABLE,
+        SOURCE_READS_FAILING,
         SOURCE_MEMBER_LAGGING,
         DISK_NEARLY_FULL,
         CERTIFICATE_EXPIRED,

@@ -100,7 +100,7 @@ record Diagnosis(
                     "%d storage partitions have too few reachable copies."
                             .formatted(storage.underReplicatedPartitionCount())));
         }
-        return SourceOutage.mergeCauses(conditions).stream()
+        return SourceOutage.mergeCauses(conditions, LoadConditions.hasRecentBump(load, time)).stream()
                 .sorted(Comparator.comparing(Condition::severity))
                 .toList();
     }

@@ -37,6 +37,15 @@ final class LoadConditions {
     private static final List<LatencyLimit> LATENCY_LIMITS =
             List.of(new LatencyLimit(CRITICAL, 1000, 2), new LatencyLimit(WARNING, 250, 10));
 
+    /**
+     * On DocumentDB an answer can wait for its own bump, for the queries of a catalog check, and for a barrier after that check.
+     * journal/health-conditions.md has the measured multiples. deploy/alerts.yaml repeats this value and the next.
+     */
+    private static final int SOURCE_ROUND_TRIP_COUNT = 3;
+
+    /** A delivery of 1 s, with the write and jitter. A slower source has a backlog or a fault, so it excuses no latency. */
+    private static final double MAX_NORMAL_SOURCE_MILLIS = 1250;
+
     private LoadConditions() {}
 
     /**
@@ -75,21 +84,35 @@ final class LoadConditions {
         return conditions;
     }
 
+    /** Returns whether the source has acknowledged a bump in the last two intervals that have ended. */
+    static boolean hasRecentBump(List<LoadSample> samples, Instant now) {
+        return selectRecent(samples, now, 2 * LoadSample.INTERVAL_SECONDS).stream()
+                .anyMatch(sample -> sample.sentinelWriteCount() > 0);
+    }
+
     private static Optional<Condition> findSlowConfirmations(List<LoadSample> samples) {
         List<Double> newestFirst = Lists.reverse(samples).stream()
                 .map(sample -> sample.toLoad().confirmationP99Millis())
                 .filter(Objects::nonNull)
                 .toList();
+        double sourceMillis = Lists.reverse(samples).stream()
+                .mapToDouble(LoadSample::sourceLatencyMillis)
+                .filter(millis -> millis > 0)
+                .findFirst()
+                .orElse(0);
+        double allowedMillis = sourceMillis <= MAX_NORMAL_SOURCE_MILLIS ? SOURCE_ROUND_TRIP_COUNT * sourceMillis : 0;
+        String sourceShare =
+                sourceMillis == 0 ? "" : " A write and its event take %.0f ms in the source.".formatted(sourceMillis);
         return LATENCY_LIMITS.stream()
                 .filter(limit -> newestFirst.stream()
-                                .takeWhile(millis -> millis > limit.p99Millis())
+                                .takeWhile(millis -> millis - allowedMillis > limit.p99Millis())
                                 .count()
                         >= limit.intervalCount())
                 .findFirst()
                 .map(limit -> Condition.ofCluster(
                         limit.severity(),
                         Code.SLOW_CONFIRMATIONS,
-                        "Confirmations are slow: their p99 is %.0f ms.".formatted(newestFirst.get(0))));
+                        "Confirmations are slow: their p99 is %.0f ms.%s".formatted(newestFirst.get(0), sourceShare)));
     }
 
     /** Returns the rate per second if it reaches {@code maxRate} even without the worst interval. */

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.sentinelsync.ingest.IngestService;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class LoadRecorder {
     private final Queue<LoadSample> samples = EvictingQueue.create(LoadSample.HISTORY_LENGTH);
 
     @GuardedBy("this")
-    private LoadSample previousTotals = new LoadSample(0, 0, Map.of(), Map.of(), 0, 1);
+    private LoadSample previousTotals = new LoadSample(0, 0, Map.of(), Map.of(), 0, 1, 0);
 
     LoadRecorder(MeterRegistry meters, LongSupplier sentinelWriteCount) {
         this.meters = meters;
@@ -50,7 +51,10 @@ final class LoadRecorder {
                 (long) meters.find("sentinelsync.gateway.read.failures").counters().stream()
                         .mapToDouble(Counter::count)
                         .sum(),
-                1);
+                1,
+                meters.find(IngestService.SOURCE_LATENCY_METER).gauges().stream()
+                        .mapToDouble(gauge -> 1000 * gauge.value())
+                        .sum());
         samples.add(totals.subtractTotals(previousTotals));
         previousTotals = totals;
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param failureCounts clients' failed requests by error code
  * @param readFailureCount the gateways' failed storage reads
  * @param nodeCount the number of nodes in the sum
+ * @param sourceLatencyMillis the time from a barrier's request until the fastest reader has it, or 0 if none has measured it
  */
 record LoadSample(
         long endSecond,
@@ -22,7 +24,8 @@ record LoadSample(
         Map<Long, Long> confirmationCounts,
         Map<String, Long> failureCounts,
         long readFailureCount,
-        int nodeCount) {
+        int nodeCount,
+        double sourceLatencyMillis) {
     static final int INTERVAL_SECONDS = 2;
     static final int HISTORY_LENGTH = 450;
 
@@ -33,12 +36,16 @@ record LoadSample(
     }
 
     LoadSample mergeWith(LoadSample other) {
-        return addScaled(other, 1, nodeCount + other.nodeCount);
+        double lowestLatencyMillis = DoubleStream.of(sourceLatencyMillis, other.sourceLatencyMillis)
+                .filter(millis -> millis > 0)
+                .min()
+                .orElse(0);
+        return addScaled(other, 1, nodeCount + other.nodeCount, lowestLatencyMillis);
     }
 
     /** Returns the increase from {@code previous} to this sample, which both hold one node's cumulative totals. */
     LoadSample subtractTotals(LoadSample previous) {
-        return addScaled(previous, -1, 1);
+        return addScaled(previous, -1, 1, sourceLatencyMillis);
     }
 
     ClusterStatus.Load toLoad() {
@@ -56,14 +63,15 @@ record LoadSample(
                         / INTERVAL_SECONDS);
     }
 
-    private LoadSample addScaled(LoadSample other, int factor, int newNodeCount) {
+    private LoadSample addScaled(LoadSample other, int factor, int newNodeCount, double newLatencyMillis) {
         return new LoadSample(
                 endSecond,
                 sentinelWriteCount + factor * other.sentinelWriteCount,
                 addCounts(confirmationCounts, other.confirmationCounts, factor),
                 addCounts(failureCounts, other.failureCounts, factor),
                 readFailureCount + factor * other.readFailureCount,
-                newNodeCount);
+                newNodeCount,
+                newLatencyMillis);
     }
 
     private static <K> Map<K, Long> addCounts(Map<K, Long> first, Map<K, Long> second, int factor) {

@@ -16,8 +16,12 @@ final class SourceOutage {
 
     private SourceOutage() {}
 
-    /** Moves the cause into a condition of the cluster, if several of {@code conditions} report an outage. */
-    static List<Condition> mergeCauses(List<Condition> conditions) {
+    /**
+     * Moves the cause into a condition of the cluster, if several of {@code conditions} report an outage. A source that
+     * accepts writes is reachable, and its reads fail for another reason, such as the backlog of a bulk update.
+     */
+    static List<Condition> mergeCauses(List<Condition> conditions, boolean acceptsWrites) {
+        Code code = acceptsWrites ? Code.SOURCE_READS_FAILING : Code.SOURCE_UNREACHABLE;
         List<Condition> merged = new ArrayList<>();
         List<String> causes = new ArrayList<>();
         boolean isCritical = false;
@@ -26,8 +30,7 @@ final class SourceOutage {
             if ((condition.code() == Code.STREAM_STALLED || condition.code() == Code.SPOOL_FAILING) && cause.find()) {
                 causes.add(cause.group(2));
                 isCritical |= condition.severity() == Severity.CRITICAL;
-                String message = "%s: see %s."
-                        .formatted(condition.message().substring(0, cause.end(1)), Code.SOURCE_UNREACHABLE);
+                String message = "%s: see %s.".formatted(condition.message().substring(0, cause.end(1)), code);
                 merged.add(new Condition(
                         condition.severity(), condition.code(), condition.node(), condition.stream(), message));
             } else {
@@ -41,9 +44,12 @@ final class SourceOutage {
                 0,
                 Condition.ofCluster(
                         isCritical ? Severity.CRITICAL : Severity.WARNING,
-                        Code.SOURCE_UNREACHABLE,
-                        "%d streams and spools cannot read the source. The first reports: %s"
-                                .formatted(causes.size(), causes.get(0))));
+                        code,
+                        "%d streams and spools cannot read the source%s. The first reports: %s"
+                                .formatted(
+                                        causes.size(),
+                                        acceptsWrites ? ", although it accepts writes" : "",
+                                        causes.get(0))));
         return merged;
     }
 }

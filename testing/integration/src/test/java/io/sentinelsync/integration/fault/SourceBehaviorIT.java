@@ -128,7 +128,8 @@ class SourceBehaviorIT extends FaultClusterFixture {
         await().atMost(TIMEOUT).untilAsserted(() -> {
             JsonNode conditions = cluster.getAdmin().getStatus().required("conditions");
             assertThat(conditions.findValuesAsText("code"))
-                    .contains("SOURCE_UNREACHABLE", "STREAM_STALLED", "SPOOL_FAILING");
+                    .contains("SOURCE_READS_FAILING", "STREAM_STALLED", "SPOOL_FAILING")
+                    .doesNotContain("SOURCE_UNREACHABLE");
             assertThat(conditions.findValuesAsText("message"))
                     .filteredOn(message -> message.contains("An injected fault"))
                     .singleElement()
