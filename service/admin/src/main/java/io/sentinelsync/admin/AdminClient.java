@@ -203,7 +203,7 @@ public class AdminClient {
         return sendRequest("DELETE", formatPath("rule-sets", ruleSet), null, Outcome.class);
     }
 
-    /** {@code action} is resnapshot, pause, resume or expire-history. */
+    /** {@code action} is resnapshot, end-reload-wait, pause, resume or expire-history. */
     public Outcome controlStream(String stream, String action) {
         return sendRequest("POST", formatPath("streams", stream, action), null, Outcome.class);
     }

@@ -16,6 +16,13 @@ final class StreamCommand {
     }
 
     @Command(
+            name = "end-reload-wait",
+            description = "Stops waiting for dropped collections to be loaded again, and publishes them as they are.")
+    void endReloadWait(@Mixin StreamOptions stream) throws IOException {
+        stream.sendCommand("end-reload-wait");
+    }
+
+    @Command(
             name = "pause",
             description = "Stops applying changes. Clients keep the last checkpoint, and the spools keep the position.")
     void pauseStream(@Mixin StreamOptions stream) throws IOException {

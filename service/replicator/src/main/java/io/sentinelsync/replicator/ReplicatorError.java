@@ -25,6 +25,10 @@ public enum ReplicatorError implements ErrorCode {
     COLLECTION_REPLACED,
     /** Checkpoint requests wait for a scan that excludes changes without events. Checkpoints continue. */
     COLLECTION_SCAN_PENDING,
+    /** The stream postpones the scan of a dropped collection, which may be being loaded again. */
+    RELOAD_PENDING,
+    /** An operator or a limit has ended that wait. */
+    RELOAD_WAIT_ENDED,
     /** The search for truncated documents fails repeatedly in one collection. */
     KEY_PROBE_FAILING,
     BARRIER_TIMEOUT,

@@ -6,6 +6,7 @@ import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.ingest.protocol.SpoolSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The configuration of one node's replicator.
@@ -17,6 +18,8 @@ import java.time.Duration;
  * @param keepaliveInterval the age at which a stream replaces its logged resume token
  * @param stallTimeout how long a barrier can be outstanding before the stream is reported as stalled
  * @param collectionPollInterval how often a stream lists collections to find drops and renames
+ * @param maxReloadWait how long a stream waits at most for dropped collections to be loaded again; 0 for no wait
+ * @param reloadExemptCollections the collections for whose reloads it does not wait. A final {@code %} matches any suffix
  * @param memoryBytes the heap for changes, snapshot chunks and log entries in flight, shared by the streams that the
  *     node leads
  * @param threadCount the number of concurrent rule evaluations, and of concurrent snapshot chunks
@@ -32,6 +35,8 @@ public record ReplicatorSettings(
         Duration keepaliveInterval,
         Duration stallTimeout,
         Duration collectionPollInterval,
+        Duration maxReloadWait,
+        List<String> reloadExemptCollections,
         long memoryBytes,
         int threadCount,
         long scanBytesPerSecond,
@@ -44,6 +49,8 @@ public record ReplicatorSettings(
         checkPositive("keepaliveIntervalMillis", keepaliveInterval.toMillis());
         checkPositive("stallTimeoutMillis", stallTimeout.toMillis());
         checkPositive("collectionPollIntervalMillis", collectionPollInterval.toMillis());
+        checkArgument(!maxReloadWait.isNegative(), "maxReloadWait=%s is negative.", maxReloadWait);
+        reloadExemptCollections = List.copyOf(reloadExemptCollections);
         checkPositive("memoryBytes", memoryBytes);
         checkPositive("threadCount", threadCount);
         checkArgument(scanBytesPerSecond >= 0, "scanBytesPerSecond=%s is negative.", scanBytesPerSecond);
@@ -61,11 +68,22 @@ public record ReplicatorSettings(
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(3),
                 Duration.ofSeconds(1),
+                Duration.ofHours(6),
+                List.of(),
                 MemoryBudget.REPLICATION.getBytes(),
                 Math.max(2, Math.min(8, runtime.availableProcessors())),
                 0,
                 4L << 30,
                 1L << 40);
+    }
+
+    /** Returns whether a drop of {@code collection} can start a wait for its reload. */
+    public boolean waitsForReload(String collection) {
+        return !maxReloadWait.isZero()
+                && reloadExemptCollections.stream()
+                        .noneMatch(name -> name.endsWith("%")
+                                ? collection.startsWith(name.substring(0, name.length() - 1))
+                                : collection.equals(name));
     }
 
     public SpoolSettings getSpoolSettings() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +47,29 @@ class TruncationDuringScanTest extends ScenarioTestBase {
         }
 
         assertAnswerEqualsSource();
+    }
+
+    /** The result of {@code $out} has keys that the scan has yet to reach, so their inserts reveal nothing. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void publishesNoRowThatOutRemovedDuringSnapshot(boolean isFirstSnapshot, boolean isScoped) {
+        simulation.chunkDelay = Duration.ofMillis(100);
+        source.scannedCollections.clear();
+        if (isFirstSnapshot) {
+            stream = simulation.addStream(FIRST_OWNER);
+        } else if (isScoped) {
+            source.putWithoutPostImage(ORDERS, 0, FIRST_OWNER);
+        } else {
+            startResnapshot();
+        }
+        simulation.runUntil(() -> !source.scannedCollections.isEmpty());
+
+        replaceOrders(DOCUMENT_COUNT - 1, 10);
+
+        simulation.runUntil(() -> stream.getProgress().state() == StreamState.STREAMING);
+        assertThat(stream.checker.hasConverged())
+                .as("the snapshot's checkpoint equals the source")
+                .isTrue();
     }
 
     @Test

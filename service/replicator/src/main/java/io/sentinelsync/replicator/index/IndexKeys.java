@@ -20,6 +20,7 @@ public final class IndexKeys {
     public static final Bytes SCAN_PLAN = Bytes.wrap(new byte[] {STATE, 1});
     public static final Bytes LOG_OFFSETS = Bytes.wrap(new byte[] {STATE, 2});
     public static final Bytes PROBE_POSITIONS = Bytes.wrap(new byte[] {STATE, 8});
+    public static final Bytes RELOAD_STATE = Bytes.wrap(new byte[] {STATE, 10});
 
     private static final Bytes REFERENCE_KEY_PREFIX = Bytes.wrap(new byte[] {STATE, 9});
     private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});

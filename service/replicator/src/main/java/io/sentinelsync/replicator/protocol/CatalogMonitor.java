@@ -1,16 +1,20 @@
 package io.sentinelsync.replicator.protocol;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ReloadState;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.stream.StreamState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Compares the source's collections with those that the stream has scanned. It polls their identities, and on a source that
  * changes collections without events it also probes keys ({@link TruncationDetector}) and checks before answers ({@link
  * AnswerGate}). It tells {@link SnapshotScanner} which ranges to scan, which collections to scan again, and when a snapshot is
- * complete.
+ * complete. {@link ReloadWait} postpones the scan of a dropped collection.
  */
 final class CatalogMonitor {
     private static final long NO_BARRIER = Long.MAX_VALUE;
@@ -40,6 +44,7 @@ final class CatalogMonitor {
     private final PollHealth pollHealth;
     private final TruncationDetector truncations;
     private final AnswerGate answers;
+    private final ReloadWait reloads;
     private long lastPollId;
     private @Nullable PendingPoll pendingPoll;
     private long nextPollNanos;
@@ -70,6 +75,35 @@ final class CatalogMonitor {
         pollHealth = new PollHealth(stallTimeoutNanos);
         truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
         answers = new AnswerGate(index, sequencer, barriers, catalog, ranges, chunks, effects, stallTimeoutNanos);
+        reloads = new ReloadWait(settings, ReloadState.readFrom(appliedIndex), index, sequencer, barriers, effects);
+    }
+
+    /** Call it before a rescan of {@code scope} that a drop can have caused. The next poll shows whether one has. */
+    void postponeScans(Collection<String> scope) {
+        reloads.postponeScans(Maps.filterKeys(catalog.getIdentities(), scope::contains));
+    }
+
+    /** Reports an event that names {@code collections}, after their rescan has begun. */
+    void observeDiscontinuity(List<String> collections, long nowNanos) {
+        // On a source that reports every change, only a rename names two collections, and its target is the second.
+        if (!pollHealth.hasSilentChanges()
+                && collections.size() == 2
+                && reloads.releaseCollection(collections.get(1))) {
+            restartPoll(nowNanos);
+        }
+    }
+
+    boolean endReloadWait(long nowNanos) {
+        boolean wasWaiting = reloads.endWait("An operator has ended the wait for a reload.");
+        if (wasWaiting) {
+            restartPoll(nowNanos);
+        }
+        return wasWaiting;
+    }
+
+    @Nullable
+    Reason findReloadWait() {
+        return reloads.findReason();
     }
 
     /** Reports that the scanner has cleared the identities of some collections, so that the next poll plans their scans. */
@@ -117,7 +151,8 @@ final class CatalogMonitor {
         restartPoll(nowNanos);
     }
 
-    void clearPollFailures() {
+    void observeLostPosition() {
+        reloads.observeGap();
         pollHealth.clearFailures();
     }
 
@@ -149,6 +184,9 @@ final class CatalogMonitor {
 
     /** Applies a source write to the sequencer and to the scans in progress. */
     void applyChange(EvaluatedDocument document) {
+        if (reloads.observeChange(document)) {
+            return;
+        }
         if (document.indexRecord() != null) {
             catalog.markIndexed(document.collection());
         }
@@ -199,6 +237,10 @@ final class CatalogMonitor {
     }
 
     void pollIfDue(SentinelId lastSentinel, long nowNanos) {
+        if (reloads.advanceWait(nowNanos)) {
+            // The poll in progress plans no ranges for the collection that was released.
+            restartPoll(nowNanos);
+        }
         if (pendingPoll == null
                 && nowNanos - nextPollNanos >= 0
                 && pollHealth.isRetryDue(nowNanos)
@@ -206,7 +248,9 @@ final class CatalogMonitor {
             boolean isFinal = ranges.getCount() == 0 && barriers.isObserved(finalPollBarrierIndex);
             pendingPoll = new PendingPoll(++lastPollId, lastSentinel, isFinal);
             pollHealth.recordRequest(nowNanos);
-            effects.pollCollections(lastPollId, catalog.getIdentities().keySet());
+            effects.pollCollections(
+                    lastPollId,
+                    Set.copyOf(Sets.union(catalog.getIdentities().keySet(), reloads.observePollRequest(nowNanos))));
         }
         if (pollHealth.hasReply() && pollHealth.hasSilentChanges()) {
             answers.startCheckIfDue(lastSentinel, nowNanos);
@@ -230,10 +274,11 @@ final class CatalogMonitor {
         if (!replacedCollections.isEmpty()) {
             return;
         }
-        List<PendingRange> added = catalog.applyPoll(poll);
+        reloads.observePoll(poll, catalog.getIdentities().keySet());
+        List<PendingRange> added = catalog.applyPoll(poll, reloads.getCollections());
         if (!added.isEmpty()) {
             addRanges.accept(added);
-        } else if (request.isFinal() && completionBarrierIndex == NO_BARRIER) {
+        } else if (request.isFinal() && reloads.getCollections().isEmpty() && completionBarrierIndex == NO_BARRIER) {
             completionBarrierIndex = barriers.requestBarrier();
         }
         answers.observePoll(poll.sentinel());
@@ -311,7 +356,9 @@ final class CatalogMonitor {
         return answers.isWaitingForScan();
     }
 
-    void logReferenceKeys() {
+    /** Adds the reference keys and the wait for reloads to the next entry. */
+    void logState() {
+        reloads.logState();
         if (pollHealth.hasSilentChanges()) {
             answers.logReferenceKeys();
         }

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.stream.StreamState;
 
 /**
  * Defers the first checkpoint above a fence until a catalog check has followed the lift of that fence (P3).
@@ -8,6 +9,9 @@ import io.sentinelsync.sentinel.CheckpointIds;
  * <p>While a fence holds, gateways answer requests without this stream, and a checkpoint above the fence completes those
  * answers on a client. On a source that drops, renames and truncates collections without events, only a check shows that the
  * stream has noticed such a change. Every request that bypassed the stream precedes the lift, so one check covers them all.
+ *
+ * <p>The checkpoint that ends a snapshot waits for a check too (P2). A chunk can have been read before a truncation and merged after
+ * it, and an insert of a key that is not scanned yet shows nothing. Only the {@link ReferenceKey} then reveals the removed documents.
  *
  * <p>A stream whose checks are slow is fenced again before its check ends, and its latest sentinel event is then above the next
  * fence. The stream therefore publishes the last event that it proposed, which is below that fence. The later operations stay unpublished.
@@ -23,9 +27,10 @@ final class CheckpointGate {
     /** The sequencer's count of scan starts at the proposal. A later scan shows that the proposal can be incomplete. */
     private long scanStartCount;
 
-    /** The generation of the last fence below a proposal, and the first checkpoint counter that was proposed above that fence. */
+    /** The generation of the last fence below a proposal. */
     private long fenceGeneration;
 
+    /** A check must follow this checkpoint counter: the first that was proposed above that fence, or at the end of a snapshot. */
     private long requiredCheckCounter;
 
     CheckpointGate(Sequencer sequencer) {
@@ -37,6 +42,9 @@ final class CheckpointGate {
      * That generation is 0 if the event is the first checkpoint above no fence.
      */
     void proposeCheckpoint(long passedGeneration) {
+        if (!hasProposal() && sequencer.getState() != StreamState.STREAMING) {
+            requiredCheckCounter = sequencer.getHighestCounter();
+        }
         proposedCounter = sequencer.getHighestCounter();
         scanStartCount = sequencer.getScanStartCount();
         if (passedGeneration > fenceGeneration) {

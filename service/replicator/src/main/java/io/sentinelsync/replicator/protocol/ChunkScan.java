@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
@@ -50,7 +51,7 @@ final class ChunkScan {
     private final List<PendingRange> offeredRanges;
     private final Set<Bytes> touchedKeys = new HashSet<>();
 
-    /** The touched keys that have an index record. */
+    /** The touched keys that have an index record and are still pending. This scan is not told when any other key is deleted. */
     private final NavigableSet<Bytes> writtenKeys = new TreeSet<>();
 
     private Phase phase = Phase.READING;
@@ -91,6 +92,7 @@ final class ChunkScan {
     /** Stops accepting a chunk of {@code collections}, and returns whether the scan can still yield another. */
     boolean withdrawCollections(Collection<String> collections) {
         offeredRanges.removeIf(range -> collections.contains(range.collection()));
+        writtenKeys.removeIf(key -> collections.contains(IndexKeys.decodeCollection(key)));
         return digest == null ? !offeredRanges.isEmpty() : isOffered(digest);
     }
 
@@ -171,6 +173,7 @@ final class ChunkScan {
         ranges.removePrefix(start, mergedEnd, isMerged ? getDigest().scannedCount() : 0);
         mergedStart = start;
         start = mergedEnd;
+        writtenKeys.headSet(start).clear();
         if (differences.isEmpty()) {
             phase = Phase.RECEIVED;
             reservedBytes = 0;

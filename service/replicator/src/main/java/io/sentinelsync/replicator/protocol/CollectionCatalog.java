@@ -67,16 +67,19 @@ final class CollectionCatalog {
                 replaced, Maps.filterValues(identities, String::isEmpty).keySet()));
     }
 
-    /** Records the collections of {@code poll} and returns the ranges that must be scanned because of it. */
-    List<PendingRange> applyPoll(CollectionPoll poll) {
-        poll.collections().forEach(collection -> identities.put(collection.name(), collection.identity()));
+    /** Records the collections of {@code poll} and returns the ranges that must be scanned because of it. It leaves {@code postponed} to a later poll. */
+    List<PendingRange> applyPoll(CollectionPoll poll, Set<String> postponed) {
+        poll.collections().stream()
+                .filter(collection -> !postponed.contains(collection.name()))
+                .forEach(collection -> identities.put(collection.name(), collection.identity()));
         List<PendingRange> ranges = new ArrayList<>(poll.ranges());
+        ranges.removeIf(range -> postponed.contains(range.collection()));
         for (String collection : unlistedCollections) {
-            if (!identities.containsKey(collection)) {
+            if (!identities.containsKey(collection) && !postponed.contains(collection)) {
                 ranges.add(new PendingRange(collection, KeyRange.ALL, 0, ranges.size() % ScanPlan.CHANNEL_COUNT));
             }
         }
-        unlistedCollections.clear();
+        unlistedCollections.retainAll(postponed);
         return ranges;
     }
 

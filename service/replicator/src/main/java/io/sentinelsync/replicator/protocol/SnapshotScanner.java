@@ -12,7 +12,6 @@ import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkRequest.Priority;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
-import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
@@ -73,61 +72,18 @@ final class SnapshotScanner {
         scannedBytes = plan.scannedBytes();
     }
 
-    void applyChange(EvaluatedDocument document) {
-        monitor.applyChange(document);
-    }
-
-    void observePossibleDelete(StreamEvent.PossibleDelete delete) {
-        monitor.observePossibleDelete(delete);
-    }
-
-    void pollIfDue(SentinelId lastSentinel, long nowNanos) {
-        monitor.pollIfDue(lastSentinel, nowNanos);
-    }
-
-    void failPoll(long pollId, Throwable failure, long nowNanos) {
-        monitor.failPoll(pollId, failure, nowNanos);
-    }
-
-    void completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
-        monitor.completeCheck(checkId, reply, nowNanos);
-    }
-
-    void failCheck(long checkId, Throwable failure, long nowNanos) {
-        monitor.failCheck(checkId, failure, nowNanos);
-    }
-
-    void failProbe(Throwable failure) {
-        monitor.failProbe(failure);
-    }
-
-    void answerWithoutCheck() {
-        monitor.answerWithoutCheck();
-    }
-
-    void answerRequests() {
-        monitor.answerRequests();
-    }
-
-    boolean isComplete() {
-        return monitor.isComplete();
-    }
-
-    Set<String> getReplacedCollections() {
-        return monitor.getReplacedCollections();
-    }
-
-    @Nullable
-    Reason findAnswerStall(long nowNanos) {
-        return monitor.findAnswerStall(nowNanos);
+    CatalogMonitor getMonitor() {
+        return monitor;
     }
 
     /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
     void restartSnapshot(Reason newReason, long nowNanos) {
-        rescanCollections(listCollections(), nowNanos);
+        Set<String> collections = listCollections();
+        monitor.postponeScans(collections);
+        rescanCollections(collections, nowNanos);
         discardReads(nowNanos);
         readFailures.recordSuccess();
-        monitor.clearPollFailures();
+        monitor.observeLostPosition();
         setReason(newReason, true);
     }
 
@@ -290,9 +246,9 @@ final class SnapshotScanner {
                 : monitor.isComplete();
     }
 
-    /** Adds the reference keys and the scan progress to the next entry, which holds the operations of the merged pages. */
+    /** Adds the monitor's state and the scan progress to the next entry, which holds the operations of the merged pages. */
     void logPlan() {
-        monitor.logReferenceKeys();
+        monitor.logState();
         if (isPlanChanged) {
             isPlanChanged = false;
             var plan = new ScanPlan(

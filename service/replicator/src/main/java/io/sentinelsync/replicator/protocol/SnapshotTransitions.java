@@ -69,6 +69,7 @@ public final class SnapshotTransitions {
     void rescanCollections(Collection<String> scope, Reason cause, long nowNanos) {
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
         var reason = new Reason(cause.code(), "%s The scan covers collections=%s.".formatted(cause.message(), scope));
+        scanner.getMonitor().postponeScans(scope);
         boolean hasLostProgress = scanner.rescanCollections(scope, nowNanos);
         // A run of updates without post-images is one cause, and takes one entry and one event.
         if (isStreaming || hasLostProgress) {

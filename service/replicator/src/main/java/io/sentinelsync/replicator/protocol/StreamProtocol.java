@@ -59,6 +59,7 @@ public final class StreamProtocol {
     private final DataLossGate dataLossGate;
     private final EntryAppender entries;
     private final SnapshotScanner scanner;
+    private final CatalogMonitor monitor;
     private final SnapshotTransitions snapshots;
     private final SentinelValidator validator;
     private ResourceLimits limits;
@@ -102,6 +103,7 @@ public final class StreamProtocol {
         checkpoints = new CheckpointGate(sequencer);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
+        monitor = scanner.getMonitor();
         entries = new EntryAppender(settings, sequencer, position, scanner, log, effects, () -> this.limits, nowNanos);
         snapshots = new SnapshotTransitions(sequencer, scanner, position, cursor, barriers, log, effects, entries);
         validator = new SentinelValidator(effects);
@@ -148,7 +150,7 @@ public final class StreamProtocol {
             } else if (event instanceof StreamEvent.Discontinuity discontinuity) {
                 handleDiscontinuity(discontinuity, nowNanos);
             } else if (event instanceof StreamEvent.PossibleDelete delete) {
-                scanner.observePossibleDelete(delete);
+                monitor.observePossibleDelete(delete);
                 rescanReplacedCollections(nowNanos);
             } else {
                 scanner.discardReads(nowNanos);
@@ -178,17 +180,17 @@ public final class StreamProtocol {
     }
 
     public void onPollFailed(long pollId, Throwable failure, long nowNanos) {
-        scanner.failPoll(pollId, failure, nowNanos);
+        monitor.failPoll(pollId, failure, nowNanos);
         closeCursorIfSharded(failure, nowNanos);
     }
 
     public void onCheckCompleted(long checkId, CatalogCheck reply, long nowNanos) {
-        scanner.completeCheck(checkId, reply, nowNanos);
+        monitor.completeCheck(checkId, reply, nowNanos);
         advanceState(nowNanos);
     }
 
     public void onCheckFailed(long checkId, Throwable failure, long nowNanos) {
-        scanner.failCheck(checkId, failure, nowNanos);
+        monitor.failCheck(checkId, failure, nowNanos);
         closeCursorIfSharded(failure, nowNanos);
     }
 
@@ -206,7 +208,7 @@ public final class StreamProtocol {
     }
 
     public void onProbeFailed(Throwable failure) {
-        scanner.failProbe(failure);
+        monitor.failProbe(failure);
     }
 
     /** {@code digest} is null if the worker has read nothing for the request. */
@@ -238,6 +240,22 @@ public final class StreamProtocol {
         snapshots.restartSnapshot(
                 Reason.of(ReplicatorError.RESNAPSHOT_REQUESTED, "An operator requested a re-snapshot."), nowNanos);
         advanceState(nowNanos);
+    }
+
+    /** Ends the wait for the reload of dropped collections, and runs {@code onCommitted} once that is logged. Returns false if the stream is not waiting. */
+    public boolean endReloadWait(Runnable onCommitted, long nowNanos) {
+        if (isRetired() || snapshots.isSuperseded() || !monitor.endReloadWait(nowNanos)) {
+            return false;
+        }
+        log.addCommitAction(onCommitted);
+        entries.appendEntry(nowNanos);
+        advanceState(nowNanos);
+        return true;
+    }
+
+    /** Returns why the stream postpones the scan of dropped collections, or null. */
+    public @Nullable Reason findReloadWait() {
+        return monitor.findReloadWait();
     }
 
     /** Changes the rules in place, unless {@code change} is already requested or logged. */
@@ -361,7 +379,7 @@ public final class StreamProtocol {
     private void handleDocument(EvaluatedDocument document, long nowNanos) {
         switch (position.observeChange(document.contentHash(), document.computeCursorIndependentHash())) {
             case APPLY -> {
-                scanner.applyChange(document);
+                monitor.applyChange(document);
                 rescanReplacedCollections(nowNanos);
                 entries.appendIfFull(nowNanos);
             }
@@ -383,7 +401,10 @@ public final class StreamProtocol {
         }
         long hash = event.computeHash();
         switch (position.observeChange(hash, hash)) {
-            case APPLY -> snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
+            case APPLY -> {
+                snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
+                monitor.observeDiscontinuity(event.collections(), nowNanos);
+            }
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}
         }
@@ -435,7 +456,7 @@ public final class StreamProtocol {
                 && sequencer.admitCheckpoint(checkpointLowerBound)) {
             checkpoints.proposeCheckpoint(FenceTracker.findPassedGeneration(
                     event.knownEpoch().findFence(streamId).orElse(null), counter, sequencer.getLoggedCheckpointId()));
-            scanner.answerWithoutCheck();
+            monitor.answerWithoutCheck();
         }
         publishCheckpoint(nowNanos);
         if (!entries.hasAppended() && !isStreaming) {
@@ -530,7 +551,7 @@ public final class StreamProtocol {
             return;
         }
         mergeChunks(nowNanos);
-        scanner.answerRequests();
+        monitor.answerRequests();
         rescanReplacedCollections(nowNanos);
         publishCheckpoint(nowNanos);
         if (suspension == null && !areScansPaused) {
@@ -542,12 +563,12 @@ public final class StreamProtocol {
             return;
         }
         if (position.hasPosition()) {
-            scanner.pollIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
+            monitor.pollIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
         }
         if (!position.hasPosition()
                 || needsSentinelEvent
                 || isAtOrBelowLowerBound()
-                || (sequencer.getState() != StreamState.STREAMING && scanner.isComplete())
+                || (sequencer.getState() != StreamState.STREAMING && monitor.isComplete())
                 || (!areScansPaused && scanner.canStartRead(nowNanos))) {
             barriers.requestSentinelEvent();
         }
@@ -583,7 +604,7 @@ public final class StreamProtocol {
     }
 
     private void mergeChunks(long nowNanos) {
-        while (scanner.getReplacedCollections().isEmpty()) {
+        while (monitor.getReplacedCollections().isEmpty()) {
             boolean canMerge = suspension == null && !areScansPaused && entries.hasCapacityForChunks();
             if (!canMerge || !scanner.mergePage(limits, () -> entries.appendIfFull(nowNanos), nowNanos)) {
                 return;
@@ -593,9 +614,9 @@ public final class StreamProtocol {
     }
 
     private void rescanReplacedCollections(long nowNanos) {
-        if (!scanner.getReplacedCollections().isEmpty()) {
+        if (!monitor.getReplacedCollections().isEmpty()) {
             snapshots.rescanCollections(
-                    scanner.getReplacedCollections(),
+                    monitor.getReplacedCollections(),
                     Reason.of(
                             ReplicatorError.COLLECTION_REPLACED,
                             "A collection was dropped, renamed or replaced without change events."),
@@ -621,6 +642,6 @@ public final class StreamProtocol {
         stall = stall != null ? stall : scanner.findStall(nowNanos);
         // A stall lets the caller verify a recovery by disks alone, which a leader that can still publish must not do.
         boolean canPublishFirstCheckpoint = !hasPublishedOwnBarrier && !checkpoints.hasProposal();
-        return stall != null || canPublishFirstCheckpoint ? stall : scanner.findAnswerStall(nowNanos);
+        return stall != null || canPublishFirstCheckpoint ? stall : monitor.findAnswerStall(nowNanos);
     }
 }

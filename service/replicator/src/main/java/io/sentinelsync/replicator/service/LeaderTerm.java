@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership: it keeps a {@link StreamLeader} running, notifies it of metadata, other streams and
- * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth} and {@link #usesSpools} may be called outside the stream's
+ * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth}, {@link #getReloadWait} and {@link #usesSpools} may be called outside the stream's
  * executor.
  */
 final class LeaderTerm implements AutoCloseable {
@@ -58,6 +58,11 @@ final class LeaderTerm implements AutoCloseable {
             spools have room. Remedy: run `stream resume %s`.\
             """;
 
+    private interface OperatorCommand {
+        /** Returns false if the command has no effect. Otherwise the protocol runs {@code onCommitted} later. */
+        boolean applyTo(StreamProtocol protocol, Runnable onCommitted, long nowNanos);
+    }
+
     private final ReplicatorContext context;
     private final ClusterClient cluster;
     private final StreamMember member;
@@ -73,6 +78,7 @@ final class LeaderTerm implements AutoCloseable {
     private volatile @Nullable StreamLeader leader;
     private volatile @Nullable Reason failure;
     private volatile @Nullable Reason storageStall;
+    private volatile @Nullable Reason reloadWait;
     private volatile long diskBytes;
     private volatile boolean isRepairingLoss;
     private volatile boolean hasObservedBarrier;
@@ -129,7 +135,25 @@ final class LeaderTerm implements AutoCloseable {
         return current != null && current.usesSpools();
     }
 
+    /** Returns why the stream postpones the scan of dropped collections, or null. */
+    @Nullable
+    Reason getReloadWait() {
+        return reloadWait;
+    }
+
     CompletableFuture<Boolean> requestResnapshot() {
+        return runCommand((protocol, onCommitted, nowNanos) -> {
+            protocol.requestResnapshot(onCommitted, nowNanos);
+            return true;
+        });
+    }
+
+    CompletableFuture<Boolean> endReloadWait() {
+        return runCommand(StreamProtocol::endReloadWait);
+    }
+
+    /** Completes with true when {@code command} is logged, and with false if it has no effect. */
+    private CompletableFuture<Boolean> runCommand(OperatorCommand command) {
         StreamLeader current = leader;
         if (current == null) {
             throw StatusReporter.createNoLeaderError(stream.id());
@@ -142,8 +166,8 @@ final class LeaderTerm implements AutoCloseable {
             if (protocol.isRetired()) {
                 result.completeExceptionally(
                         new ServiceException(ReplicatorError.STREAM_RETIRED, StreamProtocol.RETIREMENT.message()));
-            } else {
-                protocol.requestResnapshot(() -> result.complete(true), nowNanos);
+            } else if (!command.applyTo(protocol, () -> result.complete(true), nowNanos)) {
+                result.complete(false);
             }
         });
         return result;
@@ -262,6 +286,7 @@ final class LeaderTerm implements AutoCloseable {
             if (shouldSeal) {
                 protocol.sealStream(nowNanos);
             }
+            reloadWait = protocol.findReloadWait();
             isRepairingLoss = protocol.isRepairingLoss();
             requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
             if (!isSealRequested && fenceLift.isDone()) {

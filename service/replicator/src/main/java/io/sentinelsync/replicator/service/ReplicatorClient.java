@@ -58,6 +58,11 @@ public final class ReplicatorClient {
                 .thenAccept(unused -> {});
     }
 
+    /** Ends the stream's wait for the reload of dropped collections, and returns whether it was waiting. Fails like {@link #requestResnapshot}. */
+    public CompletableFuture<Boolean> endReloadWait(StreamId streamId) {
+        return callLeader(streamId, ReplicatorRpc.END_RELOAD_WAIT, RESNAPSHOT_TIMEOUT);
+    }
+
     /** Returns how many documents have a row in each table; see {@link RowCountEstimator}. Needs feature level 2. */
     public CompletableFuture<Map<OutputTable, Long>> estimateRowCounts(StreamId streamId) {
         return callLeader(streamId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, ROW_COUNT_TIMEOUT)

@@ -31,6 +31,10 @@ final class ReplicatorRpc {
     static final RpcMethod<StreamId, Boolean> REQUEST_RESNAPSHOT =
             new RpcMethod<>("replicator.requestResnapshot", TrafficClass.CONTROL, STREAM_ID, RpcMethod.ACKNOWLEDGEMENT);
 
+    /** Returns whether the stream was waiting. */
+    static final RpcMethod<StreamId, Boolean> END_RELOAD_WAIT =
+            new RpcMethod<>("replicator.endReloadWait", TrafficClass.CONTROL, STREAM_ID, Codec.ofJson(Boolean.class));
+
     /** Needs feature level 2. */
     static final RpcMethod<StreamId, RowCount[]> ESTIMATE_ROW_COUNTS = new RpcMethod<>(
             "replicator.estimateRowCounts", TrafficClass.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));

@@ -138,7 +138,9 @@ public final class ReplicatorService implements AutoCloseable {
                         getMember(streamId)::buildStatus, context.resources().getBlockingPool()));
         rpc.register(
                 ReplicatorRpc.REQUEST_RESNAPSHOT,
-                streamId -> getMember(streamId).requestResnapshot());
+                streamId -> getMember(streamId).callTerm(LeaderTerm::requestResnapshot));
+        rpc.register(
+                ReplicatorRpc.END_RELOAD_WAIT, streamId -> getMember(streamId).callTerm(LeaderTerm::endReloadWait));
         rpc.register(
                 ReplicatorRpc.ESTIMATE_ROW_COUNTS,
                 streamId -> CompletableFuture.supplyAsync(

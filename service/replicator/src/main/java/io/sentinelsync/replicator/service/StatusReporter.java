@@ -79,6 +79,7 @@ final class StatusReporter {
             AppliedState applied,
             boolean isLeader,
             StreamHealth health,
+            @Nullable Reason reloadWait,
             boolean readsSpools,
             StorageLag storageLag,
             long logBytes) {
@@ -92,6 +93,8 @@ final class StatusReporter {
         } else if (stall != null) {
             state = StreamState.STALLED;
             reason = stall;
+        } else if (state != StreamState.STREAMING && reloadWait != null) {
+            reason = reloadWait;
         } else if (state == StreamState.STREAMING && storageLag.awaitedState() != null) {
             state = storageLag.awaitedState();
             // Every snapshot ends with a wait for storage, which is no fault within the lag limits.

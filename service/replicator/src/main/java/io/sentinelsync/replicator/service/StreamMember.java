@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** This node's member of one stream: its document index, log and feeds, and a {@link LeaderTerm} while it leads. */
@@ -125,6 +126,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                         ? current.getHealth()
                         : correctHealth(StreamHealth.INITIAL.withStall(
                                 Reason.fromFailure(StatusReporter.createNoLeaderError(stream.id())))),
+                current == null ? null : current.getReloadWait(),
                 current != null && current.usesSpools(),
                 measureStorageLag(),
                 openLog == null ? 0 : openLog.getLogBytes());
@@ -147,12 +149,12 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes);
     }
 
-    CompletableFuture<Boolean> requestResnapshot() {
+    /** Runs {@code command} on the stream's executor. Fails with STREAM_UNAVAILABLE unless this member leads. */
+    CompletableFuture<Boolean> callTerm(Function<LeaderTerm, CompletableFuture<Boolean>> command) {
         return CompletableFuture.allOf()
                 .thenComposeAsync(
-                        unused -> Optional.ofNullable(term)
-                                .orElseThrow(() -> StatusReporter.createNoLeaderError(stream.id()))
-                                .requestResnapshot(),
+                        unused -> command.apply(Optional.ofNullable(term)
+                                .orElseThrow(() -> StatusReporter.createNoLeaderError(stream.id()))),
                         executor);
     }
 

@@ -399,6 +399,8 @@ class ReplicatorServiceIT {
                     defaults.keepaliveInterval(),
                     defaults.stallTimeout(),
                     defaults.collectionPollInterval(),
+                    defaults.maxReloadWait(),
+                    defaults.reloadExemptCollections(),
                     defaults.memoryBytes(),
                     defaults.threadCount(),
                     defaults.scanBytesPerSecond(),

@@ -43,7 +43,7 @@ class StatusReporterTest {
         try (var resources = new RocksResources(16 << 20);
                 var index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20)) {
             StreamStatus status = new StatusReporter(new StreamId(1), new NodeId("node-1"), index)
-                    .buildStatus(applied, true, StreamHealth.INITIAL, true, lag, 0);
+                    .buildStatus(applied, true, StreamHealth.INITIAL, null, true, lag, 0);
 
             assertThat(status.state()).isEqualTo(awaitedState);
             assertThat(status.reasonCode()).isEqualTo(expectedCode);

@@ -19,7 +19,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
-import java.time.Duration;
+import io.sentinelsync.source.GrowthMeter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,19 +68,20 @@ final class DataLossGuard {
     /** The baseline of a stream that did not answer. Its next leader scans nothing until it has stored the count. */
     private static final long UNKNOWN_COUNT = -1;
 
-    /** A source that lacks documents and gains more than this part of the baseline per sample is being restored. */
-    private static final double MIN_RESTORE_GROWTH = 0.001;
+    /** The guard has no measurement from before the loss. It assumes that the application adds this part of the baseline per second. */
+    private static final double USUAL_GROWTH_PER_SECOND = 0.00025;
 
-    static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+    /** The rate of a restore does not rise with the size of the database, so the assumed rate stops rising too. */
+    private static final double MAX_USUAL_DOCUMENTS_PER_SECOND = 1000;
 
-    private record Sample(long epoch, long sourceCount, long nanos) {}
+    private record Growth(long epoch, GrowthMeter meter) {}
 
     private final Metadata metadata;
     private final EventLog eventLog;
     private final SourceAddress address;
     private final DataLossCheck check;
     private final Ticker ticker;
-    private final Map<StreamId, Sample> samples = new ConcurrentHashMap<>();
+    private final Map<StreamId, Growth> growths = new ConcurrentHashMap<>();
 
     /** The last epoch for which this node has completed {@link #prepareRepair}. */
     private volatile long preparedEpoch;
@@ -149,7 +150,7 @@ final class DataLossGuard {
                     }
                 })
                 .join();
-        samples.remove(streamId);
+        growths.remove(streamId);
     }
 
     /**
@@ -164,6 +165,7 @@ final class DataLossGuard {
             return Long.MAX_VALUE;
         }
         checkState(replicatedCount != UNKNOWN_COUNT, "streamId=%s has not stored its baseline yet", streamId);
+        long startNanos = ticker.read();
         long sourceCount = compareCounts(latest, streamId, replicatedCount);
         Optional<String> drop =
                 findDroppedCollections(baseline.collections().getOrDefault(streamId.toString(), List.of()));
@@ -171,27 +173,28 @@ final class DataLossGuard {
             holdStreams(SourceRecord.readFrom(latest), drop.get());
             throw createHoldError(drop.get());
         }
-        var sample = new Sample(SentinelEpoch.readFrom(latest).epoch(), sourceCount, ticker.read());
+        long epoch = SentinelEpoch.readFrom(latest).epoch();
         checkState(
-                sourceCount >= replicatedCount || hasStoppedGrowing(streamId, sample, replicatedCount),
+                sourceCount >= replicatedCount
+                        || hasStoppedGrowing(streamId, epoch, sourceCount, replicatedCount, startNanos),
                 "A restore may be in progress: sourceCount=%s, replicatedCount=%s",
                 sourceCount,
                 replicatedCount);
         return sourceCount - (replicatedCount + 1) / 2;
     }
 
-    private boolean hasStoppedGrowing(StreamId streamId, Sample sample, long replicatedCount) {
-        Sample previous = samples.get(streamId);
-        if (previous != null && previous.epoch() == sample.epoch()) {
-            if (sample.nanos() - previous.nanos() < SAMPLE_INTERVAL.toNanos()) {
-                return false;
-            }
-            if (sample.sourceCount() - previous.sourceCount() <= MIN_RESTORE_GROWTH * replicatedCount) {
-                return true;
-            }
+    private boolean hasStoppedGrowing(
+            StreamId streamId, long epoch, long sourceCount, long replicatedCount, long startNanos) {
+        GrowthMeter meter = growths.compute(
+                        streamId,
+                        (unused, known) ->
+                                known != null && known.epoch() == epoch ? known : new Growth(epoch, new GrowthMeter()))
+                .meter();
+        double usualPerSecond = Math.min(MAX_USUAL_DOCUMENTS_PER_SECOND, USUAL_GROWTH_PER_SECOND * replicatedCount);
+        synchronized (meter) {
+            meter.addSample(sourceCount, startNanos, ticker.read());
+            return meter.hasFullWindow() && !meter.showsLoad(usualPerSecond);
         }
-        samples.put(streamId, sample);
-        return false;
     }
 
     /** Omits the streams without documents, and fails if no stream answers. An unfinished repair's counts still apply. */

@@ -19,6 +19,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
+import io.sentinelsync.source.GrowthMeter;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -33,6 +34,7 @@ class DataLossGuardTest {
     private SentinelUpdater updater;
     private long nowNanos;
     private boolean hasLeader = true;
+    private long replicatedCount = 100;
     private long sourceCount = 100;
     private List<String> existingCollections = List.of("notes", "orders");
 
@@ -114,11 +116,33 @@ class DataLossGuardTest {
         for (long count : List.of(60L, 70L, 80L)) {
             sourceCount = count;
             assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("restore may be in progress");
-            nowNanos += DataLossGuard.SAMPLE_INTERVAL.toNanos();
+            nowNanos += GrowthMeter.WINDOW.toNanos();
         }
 
         assertThat(guard.checkStream(STREAM_ID)).isEqualTo(30);
         assertThat(guard.findHold()).isEmpty();
+    }
+
+    @Test
+    void delaysPublicationWhileLargeRestoreRunsButNotForApplicationInserts() {
+        replicatedCount = 100_000_000;
+        sourceCount = 60_000_000;
+        DataLossGuard guard = prepareRepair();
+        for (int second = 0; second < 60; second++) {
+            addDocumentsForOneSecond(30_000);
+            assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("restore may be in progress");
+        }
+
+        for (int second = 0; second < GrowthMeter.WINDOW.toSeconds(); second++) {
+            addDocumentsForOneSecond(1000);
+        }
+
+        assertThatCode(() -> guard.checkStream(STREAM_ID)).doesNotThrowAnyException();
+    }
+
+    private void addDocumentsForOneSecond(long documentCount) {
+        sourceCount += documentCount;
+        nowNanos += Duration.ofSeconds(1).toNanos();
     }
 
     @Test
@@ -180,7 +204,7 @@ class DataLossGuardTest {
         @Override
         public long countReplicatedDocuments(StreamId streamId) {
             checkState(hasLeader || streamId.equals(OTHER_STREAM_ID), "The stream has no leader.");
-            return 100;
+            return replicatedCount;
         }
 
         @Override

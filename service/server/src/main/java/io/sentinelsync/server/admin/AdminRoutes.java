@@ -125,6 +125,14 @@ public final class AdminRoutes {
             replicator.requestResnapshot(stream.id()).join();
             return describeResult(stream, "Requested a re-snapshot. `status` shows its progress.");
         });
+        router.addRoute("POST /admin/streams/:stream/end-reload-wait", request -> {
+            StreamRecord stream = getStream(metadata, request);
+            return describeResult(
+                    stream,
+                    replicator.endReloadWait(stream.id()).join()
+                            ? "Ended the wait. It scans the dropped collections now."
+                            : "Nothing changed, because it was not waiting for a reload.");
+        });
         router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, request, true));
         router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(metadata, request, false));
         router.addCommand(

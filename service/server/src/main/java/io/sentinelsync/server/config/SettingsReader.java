@@ -51,6 +51,8 @@ final class SettingsReader {
                 section.getOrDefault("keepalive_interval", defaults.keepaliveInterval()),
                 section.getOrDefault("stall_timeout", defaults.stallTimeout()),
                 section.getOrDefault("collection_poll_interval", defaults.collectionPollInterval()),
+                section.getOrDefault("max_reload_wait", defaults.maxReloadWait()),
+                section.getValues("reload_exempt_collections", String.class),
                 section.getOrDefault("memory_bytes", defaults.memoryBytes()),
                 section.getOrDefault("thread_count", defaults.threadCount()),
                 section.getOrDefault("scan_bytes_per_second", defaults.scanBytesPerSecond()),

@@ -1,0 +1,100 @@
+package io.sentinelsync.replicator.log;
+
+import com.google.common.collect.ImmutableSortedMap;
+import io.sentinelsync.core.BinaryReader;
+import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexReader;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a new leader needs to continue the wait for a reload. It is a value in the document index, so it commits with the
+ * {@link ScanPlan} that lacks the postponed collections. It needs feature level 6.
+ *
+ * @param insertRates the application's usual inserts per second, by collection
+ * @param dropCounts how often each collection has been dropped since the last checkpoint
+ * @param waitMillis how long the stream has waited since the last checkpoint
+ * @param idleMillis the part of {@code waitMillis} since a load was last seen
+ * @param isEnded whether the stream waits for no further drop until its next checkpoint
+ */
+public record ReloadState(
+        Map<String, Long> insertRates,
+        List<PostponedScan> postponedScans,
+        Map<String, Long> dropCounts,
+        long waitMillis,
+        long idleMillis,
+        boolean isEnded) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** What is known about a collection whose scan is postponed. The ordinals are stored. */
+    public enum Phase {
+        /** The collection must be scanned again, and no poll has shown yet whether it was dropped. */
+        UNLISTED,
+        /** It has another identity, which a rename or a drop can have given it. */
+        REPLACED,
+        /** It is absent. */
+        DROPPED,
+        /** It exists again after a drop. */
+        RECREATED
+    }
+
+    /**
+     * A collection that the stream does not scan yet.
+     *
+     * @param identity the last one that a poll has listed
+     * @param loadedCount the documents with rows that were inserted since the drop
+     * @param restoredCount the inserts since the drop whose keys the index has
+     */
+    public record PostponedScan(
+            String collection, Phase phase, String identity, long loadedCount, long restoredCount) {}
+
+    public static ReloadState readFrom(IndexReader index) {
+        Bytes stored = index.readValue(IndexKeys.RELOAD_STATE);
+        if (stored == null) {
+            return new ReloadState(Map.of(), List.of(), Map.of(), 0, 0, false);
+        }
+        var reader = new BinaryReader(stored);
+        reader.readVersion("reload state", FORMAT_VERSION);
+        return new ReloadState(
+                readCounts(reader),
+                reader.readList(input -> new PostponedScan(
+                        input.readString(),
+                        Phase.values()[input.readByte()],
+                        input.readString(),
+                        input.readVarLong(),
+                        input.readVarLong())),
+                readCounts(reader),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readBoolean());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public IndexChange toIndexChange() {
+        BinaryWriter writer = new BinaryWriter().writeByte(FORMAT_VERSION);
+        writeCounts(insertRates, writer);
+        writer.writeList(
+                postponedScans,
+                (scan, output) -> output.writeString(scan.collection())
+                        .writeByte(scan.phase().ordinal())
+                        .writeString(scan.identity())
+                        .writeVarLong(scan.loadedCount())
+                        .writeVarLong(scan.restoredCount()));
+        writeCounts(dropCounts, writer);
+        writer.writeVarLong(waitMillis).writeVarLong(idleMillis).writeBoolean(isEnded);
+        return new IndexChange(IndexKeys.RELOAD_STATE, writer.toBytes());
+    }
+
+    private static Map<String, Long> readCounts(BinaryReader reader) {
+        return ImmutableSortedMap.copyOf(reader.readList(input -> Map.entry(input.readString(), input.readVarLong())));
+    }
+
+    private static void writeCounts(Map<String, Long> counts, BinaryWriter writer) {
+        writer.writeList(
+                counts.entrySet(),
+                (entry, output) -> output.writeString(entry.getKey()).writeVarLong(entry.getValue()));
+    }
+}

@@ -1,0 +1,147 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.log.ReloadState.Phase;
+import io.sentinelsync.replicator.log.ReloadState.PostponedScan;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.GrowthMeter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from insert events whether one collection that {@link ReloadWait} has postponed is being loaded. The index keeps the
+ * collection's records from before the drop meanwhile, so an insert of an indexed key <i>restores</i> a document that clients have.
+ */
+final class CollectionReload {
+    enum Verdict {
+        UNDECIDED,
+        LOADING,
+        ENDED
+    }
+
+    /** Bounds the time for which one sample reads the index. */
+    private static final int MAX_COUNTED_KEYS_PER_SAMPLE = 10_000;
+
+    /** A load with new keys has replaced the earlier documents at the latest when it has this many times their number. */
+    private static final int MAX_SIZE_FACTOR = 2;
+
+    /** How many documents too many the source's statistics can show for a collection that has had only a few inserts. */
+    private static final int MAX_ESTIMATE_ERROR = 1000;
+
+    private final String collection;
+    private final IndexOverlay index;
+    private final InsertRates rates;
+    private final GrowthMeter inserts = new GrowthMeter();
+    private final GrowthMeter restores = new GrowthMeter();
+    private final Bytes endKey;
+    private Phase phase;
+    private String identity;
+    private long loadedCount;
+    private long restoredCount;
+
+    /** The source's estimate of the collection's size when a poll of this leader found it REPLACED. */
+    private long listedDocumentCount = Long.MAX_VALUE;
+
+    /** The index has {@link #indexedCount} keys of the collection before this one. */
+    private Bytes uncountedKey;
+
+    private long indexedCount;
+
+    CollectionReload(PostponedScan scan, IndexOverlay index, InsertRates rates) {
+        this.index = index;
+        this.rates = rates;
+        collection = scan.collection();
+        phase = scan.phase();
+        identity = scan.identity();
+        loadedCount = scan.loadedCount();
+        restoredCount = scan.restoredCount();
+        uncountedKey = IndexKeys.encodeDocumentKey(collection, DocumentKey.BEFORE_ALL);
+        endKey = IndexKeys.encodeDocumentKey(collection, DocumentKey.AFTER_ALL);
+    }
+
+    PostponedScan toPostponedScan() {
+        return new PostponedScan(collection, phase, identity, loadedCount, restoredCount);
+    }
+
+    Phase getPhase() {
+        return phase;
+    }
+
+    String getIdentity() {
+        return identity;
+    }
+
+    void observeInsert(EvaluatedDocument document) {
+        loadedCount += document.indexRecord() == null ? 0 : 1;
+        restoredCount += index.readValue(document.indexKey()) == null ? 0 : 1;
+    }
+
+    /** Reports what a poll has listed, which is null for an absent collection. Returns whether that shows a further drop or rename. */
+    boolean observeListing(@Nullable String listedIdentity, long documentCount) {
+        boolean isFirst = phase == Phase.UNLISTED;
+        boolean isRepeated = !isFirst && phase != Phase.DROPPED && !identity.equals(listedIdentity);
+        if (listedIdentity == null) {
+            phase = Phase.DROPPED;
+        } else if (isFirst) {
+            phase = Phase.REPLACED;
+            listedDocumentCount = documentCount;
+        } else if (phase == Phase.DROPPED || isRepeated) {
+            phase = Phase.RECREATED;
+        }
+        identity = listedIdentity == null ? identity : listedIdentity;
+        if (isRepeated) {
+            loadedCount = 0;
+            restoredCount = 0;
+            clearSamples();
+        }
+        return isFirst || isRepeated;
+    }
+
+    void clearSamples() {
+        inserts.clearSamples();
+        restores.clearSamples();
+    }
+
+    /** Call it when a barrier arrives that the stream requested at {@code requestNanos}, after the last poll that showed a drop. */
+    Verdict addSample(long requestNanos, long nowNanos) {
+        long insertCount = rates.getUnconfirmedCount(collection);
+        inserts.addSample(insertCount, requestNanos, nowNanos);
+        restores.addSample(restoredCount, requestNanos, nowNanos);
+        if (phase == Phase.REPLACED) {
+            // A rename brings documents without insert events. The estimate of a growing collection can be inexact.
+            boolean hasOtherDocuments =
+                    listedDocumentCount > (insertCount == 0 ? 0 : 2 * insertCount + MAX_ESTIMATE_ERROR);
+            if (hasOtherDocuments && rates.isCountComplete(collection)) {
+                return Verdict.ENDED;
+            }
+            // A stream that has missed events cannot tell a rename or a moved source from a load, until a key is
+            // restored.
+            phase = hasOtherDocuments && restoredCount == 0 ? Phase.REPLACED : Phase.RECREATED;
+        }
+        // The usual rate can be that of an earlier load, so restored keys count whatever that rate is.
+        boolean isLoading = phase != Phase.REPLACED
+                && (inserts.showsLoad((double) rates.getUsualPerSecond(collection))
+                        || restores.showsLoad(InsertRates.MIN_PER_SECOND));
+        if (inserts.hasFullWindow() && (!isLoading || isRefilled())) {
+            return Verdict.ENDED;
+        }
+        return isLoading ? Verdict.LOADING : Verdict.UNDECIDED;
+    }
+
+    /** Returns whether further inserts restore nothing. This ends the wait for an application that was idle before the drop. */
+    private boolean isRefilled() {
+        return hasAtMostKeys(Math.max(restoredCount, restores.showsLoad(0) ? 0 : loadedCount / MAX_SIZE_FACTOR));
+    }
+
+    /** Returns whether the index is known to have at most {@code maxCount} keys of the collection. It reads each key once. */
+    boolean hasAtMostKeys(long maxCount) {
+        if (indexedCount <= maxCount && !uncountedKey.equals(endKey)) {
+            IndexOverlay.Page page = index.openRange(uncountedKey, endKey)
+                    .readKeys((int) Math.min(MAX_COUNTED_KEYS_PER_SAMPLE, maxCount - indexedCount + 1));
+            indexedCount += page.entries().size();
+            uncountedKey = page.end();
+        }
+        return indexedCount <= maxCount && uncountedKey.equals(endKey);
+    }
+}

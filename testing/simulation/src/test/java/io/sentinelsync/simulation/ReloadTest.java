@@ -1,0 +1,340 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.stream.StreamState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A collection is dropped and perhaps loaded again, on a source that reports drops and on one that does not. */
+@ParameterizedClass(name = "seed={0}, reportsDrops={1}")
+@MethodSource("listCases")
+class ReloadTest extends ScenarioTestBase {
+    private static final int UNSELECTED_OWNER = 4;
+    private static final Duration LOAD_INTERVAL = Duration.ofMillis(60);
+
+    /** The wait for a load that does not come, a poll interval, and the scan. */
+    private static final Duration MAX_DROP_DELAY = Duration.ofSeconds(7);
+
+    private final boolean reportsDrops;
+
+    ReloadTest(long seed, boolean reportsDrops) {
+        super(seed);
+        this.reportsDrops = reportsDrops;
+        source.hasSilentChanges = !reportsDrops;
+    }
+
+    static Stream<Arguments> listCases() {
+        return listSeeds()
+                .limit(Long.getLong("simulation.scenarioSeedCount", 3))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, true), Arguments.of(seed, false)));
+    }
+
+    @BeforeEach
+    void startSpoolsInSomeRuns() {
+        if (loop.drawChance(0.5)) {
+            simulation.startSpools();
+        }
+        settleStream();
+    }
+
+    @Test
+    void publishesNothingDuringReloadAndThenOnlyDifferences() {
+        dropCollection(ORDERS);
+        loop.runFor(Duration.ofSeconds(2));
+        long checkpointId = stream.getProgress().checkpointId();
+
+        for (int id = 1; id < DOCUMENT_COUNT; id++) {
+            source.putDocument(ORDERS, id, FIRST_OWNER, false);
+            loop.runFor(Duration.ofMillis(30));
+            assertThat(stream.getProgress().checkpointId()).isEqualTo(checkpointId);
+        }
+        assertThat(findWait().message()).contains("[orders]", "confirmations wait");
+        assertThat(listNewOperations()).isEmpty();
+
+        assertResnapshotsOnce(getDropCause(), ReplicatorError.RELOAD_PENDING);
+        assertThat(listNewOperations()).hasSize(DOCUMENT_COUNT).contains("REMOVE owner0 0");
+        assertThat(findWait()).isNull();
+    }
+
+    @Test
+    void keepsRowsWhenRulesSelectOnePercent() {
+        IntStream.range(0, DOCUMENT_COUNT - 1).forEach(id -> source.putDocument(ORDERS, id, UNSELECTED_OWNER, false));
+        settleStream();
+
+        dropCollection(ORDERS);
+        loadOrders(0, DOCUMENT_COUNT - 1, UNSELECTED_OWNER);
+        loadOrders(DOCUMENT_COUNT - 1, 1, FIRST_OWNER);
+
+        simulation.awaitConvergence();
+        assertThat(countRemovals()).as("the removals of the first updates").isEqualTo(DOCUMENT_COUNT - 1);
+    }
+
+    @Test
+    void waitsForLoadWithNewKeys() {
+        dropCollection(ORDERS);
+        loadOrders(DOCUMENT_COUNT, DOCUMENT_COUNT, FIRST_OWNER);
+
+        assertThat(stream.getProgress().state()).isEqualTo(StreamState.RESNAPSHOTTING);
+        assertThat(countRemovals()).isZero();
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void waitsForReloadThatFollowsAnEarlierLoad() {
+        loadOrders(DOCUMENT_COUNT, DOCUMENT_COUNT, FIRST_OWNER);
+
+        dropCollection(ORDERS);
+        loadOrders(0, 2 * DOCUMENT_COUNT, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 50})
+    void continuesWaitAfterChangeOfLeader(int loadedCount) {
+        dropCollection(ORDERS);
+        loadOrders(0, loadedCount, FIRST_OWNER);
+        changeLeader();
+        loadOrders(loadedCount, DOCUMENT_COUNT - loadedCount, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void continuesWaitWhenSentinelIsLostToo(int loadedCount) {
+        dropCollection(ORDERS);
+        loadOrders(0, loadedCount, FIRST_OWNER);
+        source.deleteSentinel();
+        loadOrders(loadedCount, DOCUMENT_COUNT - loadedCount, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
+    void continuesWaitWhileCursorDeliversNothing() {
+        dropCollection(ORDERS);
+        loadOrders(0, 30, FIRST_OWNER);
+        source.holdsCursors = true;
+        loadOrders(30, 80, FIRST_OWNER);
+        source.holdsCursors = false;
+        loadOrders(110, 30, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
+    void replicatesPlainDropAfterFewSeconds() {
+        dropCollection(ORDERS);
+
+        assertAnsweredWithin(MAX_DROP_DELAY);
+        assertThat(countRemovals()).isEqualTo(DOCUMENT_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicatesPlainDropWhileApplicationKeepsInserting(boolean changesLeader) {
+        insertRepeatedly(UNSELECTED_OWNER);
+        loop.runFor(Duration.ofSeconds(5));
+
+        dropCollection(ORDERS);
+        if (changesLeader) {
+            changeLeader();
+        }
+
+        assertAnsweredWithin(MAX_DROP_DELAY);
+    }
+
+    @Test
+    void endsWaitOnceIdleApplicationHasRefilledCollection() {
+        dropCollection(ORDERS);
+        insertRepeatedly(FIRST_OWNER);
+
+        assertAnsweredWithin(LOAD_INTERVAL.multipliedBy(2 * DOCUMENT_COUNT).plus(MAX_DROP_DELAY));
+    }
+
+    @Test
+    void endsWaitWhenApplicationResumesRightAfterReload() {
+        dropCollection(ORDERS);
+        simulation.runUntil(() -> findWait() != null);
+        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
+        insertRepeatedly(UNSELECTED_OWNER);
+
+        assertAnsweredWithin(MAX_DROP_DELAY);
+        assertThat(countRemovals()).isZero();
+    }
+
+    @Test
+    void boundsWaitWhenOneCollectionIsReloadedForever() {
+        for (int count = 0; count < 6 && !hasCompletedSnapshot(); count++) {
+            dropCollection(ORDERS);
+            loadOrders(0, 50, FIRST_OWNER);
+        }
+
+        assertThat(hasCompletedSnapshot()).isTrue();
+    }
+
+    @Test
+    void boundsWaitWhenCollectionsAreDroppedInTurn() {
+        List<String> collections =
+                IntStream.range(0, 8).mapToObj(index -> "log_" + index).toList();
+        collections.forEach(collection -> source.putDocument(collection, 0, FIRST_OWNER, false));
+        settleStream();
+
+        for (String collection : collections) {
+            dropCollection(collection);
+            loop.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(stream.events).extracting(Reason::code).contains(ReplicatorError.RELOAD_WAIT_ENDED.name());
+        assertThat(hasCompletedSnapshot()).isTrue();
+    }
+
+    @Test
+    void endsWaitOnRequestAndWaitsAgainAfterNextCheckpoint() {
+        assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
+                .isFalse();
+        dropCollection(ORDERS);
+        AtomicBoolean isInserting = insertRepeatedly(UNSELECTED_OWNER);
+        loop.runFor(Duration.ofSeconds(15));
+        var isLogged = new AtomicBoolean();
+
+        assertThat(stream.getLeader().protocol.endReloadWait(() -> isLogged.set(true), loop.getNanos()))
+                .isTrue();
+        simulation.runUntil(isLogged::get);
+        changeLeader();
+
+        assertAnsweredWithin(MAX_DROP_DELAY);
+        isInserting.set(false);
+        source.putDocument(ORDERS, 0, FIRST_OWNER, false);
+        settleStream();
+        dropCollection(ORDERS);
+        simulation.runUntil(() -> findWait() != null);
+    }
+
+    @Test
+    void scansAtOnceAfterRenameOverCollection() {
+        IntStream.range(0, 10).forEach(id -> source.putDocument("staging", id, UNSELECTED_OWNER, false));
+        settleStream();
+
+        moveCollection("staging", ORDERS);
+
+        assertResnapshotsWithoutWait();
+    }
+
+    @Test
+    void scansAtOnceAfterDropOfCollectionWithoutRows() {
+        source.putDocument("audit", 0, UNSELECTED_OWNER, false);
+        settleStream();
+
+        dropCollection("audit");
+
+        assertResnapshotsWithoutWait();
+    }
+
+    @Test
+    void scansAtOnceAfterChangeThatKeepsIdentity() {
+        source.putWithoutPostImage(ORDERS, 0, SECOND_OWNER);
+
+        assertResnapshotsWithoutWait();
+    }
+
+    private void assertResnapshotsWithoutWait() {
+        simulation.runUntil(() -> stream.getProgress().state() == StreamState.RESNAPSHOTTING);
+        assertThat(loop.runUntil(
+                        () -> !stream.getScanPlan().ranges().isEmpty() || hasCompletedSnapshot(),
+                        Duration.ofSeconds(2)))
+                .as("the scan starts before a wait could have ended")
+                .isTrue();
+        simulation.awaitConvergence();
+    }
+
+    private void assertAnsweredWithin(Duration timeout) {
+        long nonce = stream.requestCheckpoint();
+        assertThat(loop.runUntil(() -> stream.checker.isAnswered(nonce), timeout))
+                .as("the request is answered within timeout=%s", timeout)
+                .isTrue();
+    }
+
+    private void assertConvergesWithoutRemovals() {
+        simulation.awaitConvergence();
+        assertThat(countRemovals()).isZero();
+    }
+
+    /** Also lets the measured insert rates return to the minimum. */
+    private void settleStream() {
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(6));
+    }
+
+    private long countRemovals() {
+        return listNewOperations().stream()
+                .filter(operation -> operation.startsWith("REMOVE"))
+                .count();
+    }
+
+    private boolean hasCompletedSnapshot() {
+        return stream.events.stream().anyMatch(event -> event.hasCode(ReplicatorError.SNAPSHOT_COMPLETED));
+    }
+
+    private Reason findWait() {
+        return stream.getLeader().protocol.findReloadWait();
+    }
+
+    private ReplicatorError getDropCause() {
+        return reportsDrops ? ReplicatorError.CHANGE_STREAM_INVALIDATED : ReplicatorError.COLLECTION_REPLACED;
+    }
+
+    private void dropCollection(String collection) {
+        moveCollection(collection, null);
+    }
+
+    private void moveCollection(String collection, String target) {
+        if (reportsDrops) {
+            source.moveCollection(collection, target, true);
+        } else {
+            simulation.moveCollectionSilently(collection, target);
+        }
+    }
+
+    private void loadOrders(int firstId, int count, int ownerMask) {
+        for (int id = firstId; id < firstId + count; id++) {
+            source.putDocument(ORDERS, id, ownerMask, false);
+            loop.runFor(LOAD_INTERVAL);
+        }
+    }
+
+    /** Inserts as fast as a load, until the result is set to false. The source has few keys, so it reuses one. */
+    private AtomicBoolean insertRepeatedly(int ownerMask) {
+        var isInserting = new AtomicBoolean(true);
+        scheduleInsert(ownerMask, isInserting);
+        return isInserting;
+    }
+
+    private void scheduleInsert(int ownerMask, AtomicBoolean isInserting) {
+        if (isInserting.get()) {
+            source.deleteDocument(ORDERS, DOCUMENT_COUNT);
+            source.putDocument(ORDERS, DOCUMENT_COUNT, ownerMask, false);
+            loop.scheduleTask(LOAD_INTERVAL, () -> scheduleInsert(ownerMask, isInserting));
+        }
+    }
+
+    private void changeLeader() {
+        stream.getLeader().crashLeader();
+        stream.electLeader();
+    }
+}
