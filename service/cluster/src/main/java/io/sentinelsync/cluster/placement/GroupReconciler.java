@@ -69,12 +69,13 @@ final class GroupReconciler {
         metadata.get(MetadataPlacement.KEY)
                 .ifPresent(placement -> startStep(
                         MetadataPlacement.GROUP_ID,
-                        log -> reconcileVoters(
+                        log -> recordVoters(log, metadata)
+                                .or(() -> reconcileVoters(
                                         log,
                                         MetadataPlacement.KEY,
                                         placement,
-                                        new MetadataPlacement(placement.listTargetVoters(), List.of()))
-                                .orElseGet(() -> recordVoters(log, metadata))));
+                                        new MetadataPlacement(placement.listTargetVoters(), List.of())))
+                                .orElse(NOTHING)));
         for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
             startStep(placement.streamId().value(), log -> reconcileStream(log, placement));
         }
@@ -94,22 +95,25 @@ final class GroupReconciler {
         }
     }
 
-    /** The placement changes before the voters do, so it would not tell a disk that can lead alone from one that cannot. */
-    private CompletableFuture<?> recordVoters(ReplicatedLog log, MetadataView metadata) {
+    /**
+     * Returns the step that records the metadata's voters, if they have changed. It precedes the other steps, because a
+     * placement can stay unreached for minutes after its first new voter has joined.
+     */
+    private Optional<CompletableFuture<?>> recordVoters(ReplicatedLog log, MetadataView metadata) {
         if (!log.isLeader() || !metadata.isEnabled(FeatureLevel.LEVEL_6)) {
-            return NOTHING;
+            return Optional.empty();
         }
         List<NodeId> voters = log.getMembers().stream().map(Member::id).toList();
         GenerationRecord record = GenerationRecord.readFrom(metadata);
         return record.withVoters(voters).equals(record)
-                ? NOTHING
-                : cluster.metadata().update((latest, changes) -> {
+                ? Optional.empty()
+                : Optional.of(cluster.metadata().update((latest, changes) -> {
                     if (log.isLeader()) {
                         changes.put(
                                 GenerationRecord.KEY,
                                 GenerationRecord.readFrom(latest).withVoters(voters));
                     }
-                });
+                }));
     }
 
     private CompletableFuture<?> reconcileStream(ReplicatedLog log, StreamPlacement placement) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,6 +202,23 @@ class ClusterNodeTest {
             cluster.startNodes(0);
             assertThatThrownBy(() -> cluster.startNodes(gateway))
                     .matches(failure -> ServiceException.hasCode(failure, ClusterError.CLUSTER_MISMATCH));
+        }
+    }
+
+    @Test
+    void marksMembershipAsChangedAtGrowthButNotAtFounding() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            Supplier<GenerationRecord> record = () -> GenerationRecord.readFrom(
+                    cluster.getNode(0).getClient().metadata().getView());
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> record.get().voters().size() == 1);
+            assertThat(record.get().membershipPending()).isFalse();
+
+            addTwoVoters(cluster);
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> record.get().voters().size() == 3);
+            assertThat(record.get().membershipPending()).isTrue();
         }
     }
 

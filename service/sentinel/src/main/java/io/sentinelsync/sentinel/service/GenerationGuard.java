@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
@@ -44,6 +45,9 @@ final class GenerationGuard {
     /** The highest membership generation that a linearizable read has lacked. It outlasts a deletion of the sentinel. */
     @GuardedBy("this")
     private long missedMembership;
+
+    /** A view in which every rule set serves. Each checkpoint request asks, so that case takes no lock and allocates nothing. */
+    private volatile @Nullable MetadataView servingView;
 
     private volatile boolean isSentinelBehind;
 
@@ -85,13 +89,26 @@ final class GenerationGuard {
     }
 
     /** See {@link io.sentinelsync.sentinel.SentinelClient#findClientRefusal}. */
-    synchronized Optional<ServiceException> findClientRefusal(String ruleSet) {
-        if (!isVerified() && !isVerificationWaived) {
-            return findRefusal().or(() -> Optional.of(createUnverifiedError()));
+    Optional<ServiceException> findClientRefusal(String ruleSet) {
+        return metadata.getView() == servingView ? Optional.empty() : computeClientRefusal(ruleSet);
+    }
+
+    private synchronized Optional<ServiceException> computeClientRefusal(String ruleSet) {
+        boolean mayServe = isVerified() || isVerificationWaived;
+        Optional<ServiceException> refusal = findRefusal();
+        // A view that is read after the verification includes its holds.
+        MetadataView view = metadata.getView();
+        if (!mayServe || refusal.isPresent()) {
+            return refusal.or(() -> Optional.of(createUnverifiedError()));
         }
-        return findRefusal()
-                .or(() -> RulesHold.findActive(metadata.getView(), ruleSet)
-                        .map(hold -> new ServiceException(SentinelError.RULES_OUTDATED, hold.formatMessage(ruleSet))));
+        if (Generations.readFrom(view).equals(verifiedGenerations)
+                && view.list(RuleSetRecord.TABLE).stream()
+                        .allMatch(routing ->
+                                RulesHold.findActive(view, routing.name()).isEmpty())) {
+            servingView = view;
+        }
+        return RulesHold.findActive(view, ruleSet)
+                .map(hold -> new ServiceException(SentinelError.RULES_OUTDATED, hold.formatMessage(ruleSet)));
     }
 
     /**
@@ -234,6 +251,7 @@ final class GenerationGuard {
     /** Returns the refusal if it is new. */
     private synchronized Optional<ServiceException> recordMissedMembership(long membership) {
         boolean wasRefused = findRefusal().isPresent();
+        servingView = null;
         missedMembership = Math.max(missedMembership, membership);
         return wasRefused ? Optional.empty() : findRefusal();
     }
