@@ -32,16 +32,20 @@ metadata lacks them, so they also run after a jump from level 1 to 5.
 
 `MetadataClient.predatesGrowth` still checks for level 5, because a copy from an older disk lacks tombstones. `PositionTracker` computes both digests, because a stored position can have either.
 
-## A re-snapshot that was only an event
+## Re-snapshots while releases are switched
 
 One run that switched nodes between 0.5.0 and 0.1.0 under faults on MongoDB reported two re-snapshots for a missing post-image. Its logs were not kept.
 
 The first guess was that a member lacks post-images after a crash or a rollback. It was wrong for MongoDB 7.0: after five kills and rollbacks of the primary, each member had a pre-image for
 all of its 27,000 updates outside transactions.
 
-Repeating the switches showed the cause. `SnapshotEventAuditor` stores how many re-snapshots the event history covers, and a new leader records the cause of any later one. A leader of 0.1.0 records its events
-but does not store that count. So each 0.5.0 leader that followed one repeated the last cause of its stream, with the words "The stream re-snapshots", although it scanned nothing.
-A dropped collection that an insert recreates has no post-images, which makes that the last cause.
+Repeating the switches showed two ways to get that report. Which of them the first run met is unknown.
+
+- **A repeated event.** `SnapshotEventAuditor` stores how many re-snapshots the event history covers, and a new leader records the cause of any later one. A leader of 0.1.0 records its events
+  but does not store that count. So a 0.5.0 leader that followed one repeated the last cause of its stream, with the words "The stream re-snapshots", although it scanned nothing and
+  `resnapshotCount` was unchanged. Both complete runs had several such events, for drops, renames and sentinel damage. Only this depends on the switches.
+- **A real scan after a drop.** An insert recreates a dropped collection without post-images. An update before `collMod` has no image on any member, so the stream must scan again. 0.1.0 never runs `collMod`,
+  which makes that window last until an operator or a later release does.
 
 Both releases that can now share a cluster store the count. An event is still repeated if a leader stops between the event and the count, so the repeated event now
 names the `resnapshotCount` and says that no further re-snapshot starts.
