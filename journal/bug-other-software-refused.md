@@ -14,4 +14,4 @@
 | `owner ->> '$id'` matched nothing | The path syntax drops the first segment | A warning. An error would break deployed rules, and another value would differ from PowerSync's |
 
 - **Cost.** OkHttp brings Okio and Kotlin's library. It ignores a certificate's common name, so a JWKS or admin certificate needs a subject alternative name.
-- **Not fixed.** TLS between nodes and to the source uses the JDK's host name check, which by its source code refuses a name with an underscore.
+- **Not fixed.** TLS between nodes and to the source uses the JDK's host name check, which is expected to refuse a name with an underscore. That was not run.

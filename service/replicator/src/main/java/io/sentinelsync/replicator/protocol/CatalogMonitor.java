@@ -43,6 +43,7 @@ final class CatalogMonitor {
     private final long pollIntervalNanos;
     private final PollHealth pollHealth;
     private final TruncationDetector truncations;
+    private final OutdatedRejections outdatedRejections;
     private final AnswerGate answers;
     private final ReloadWait reloads;
     private long lastPollId;
@@ -73,6 +74,7 @@ final class CatalogMonitor {
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
         pollIntervalNanos = settings.collectionPollInterval().toNanos();
         pollHealth = new PollHealth(stallTimeoutNanos);
+        outdatedRejections = new OutdatedRejections(appliedIndex);
         truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
         answers = new AnswerGate(index, sequencer, barriers, catalog, ranges, chunks, effects, stallTimeoutNanos);
         reloads = new ReloadWait(settings, ReloadState.readFrom(appliedIndex), index, sequencer, barriers, effects);
@@ -276,6 +278,9 @@ final class CatalogMonitor {
         }
         reloads.observePoll(poll, catalog.getIdentities().keySet());
         List<PendingRange> added = catalog.applyPoll(poll, reloads.getCollections());
+        if (added.isEmpty() && isIdle() && effects.hasFeatureLevel6()) {
+            added = outdatedRejections.listNextRanges(catalog.getIdentities().keySet());
+        }
         if (!added.isEmpty()) {
             addRanges.accept(added);
         } else if (request.isFinal() && reloads.getCollections().isEmpty() && completionBarrierIndex == NO_BARRIER) {

@@ -205,8 +205,9 @@ final class SnapshotScanner {
             boolean isTruncated = difference.current() == null
                     && referenceKey != null
                     && referenceKey.matchesKey(difference.indexKey());
-            boolean changesRows =
-                    IndexRecords.hasRows(difference.previous()) || IndexRecords.hasRows(difference.current());
+            boolean changesRows = IndexRecords.hasRows(difference.previous())
+                    || (IndexRecords.hasRows(difference.current())
+                            && !OutdatedRejections.isOutdated(difference.previous()));
             if (!isTruncated && !(isVerification && changesRows)) {
                 sequencer.applyDifference(
                         difference.indexKey(), difference.previous(), difference.current(), difference.rows());
