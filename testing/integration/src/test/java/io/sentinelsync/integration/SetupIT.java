@@ -35,7 +35,9 @@ class SetupIT extends ExampleClusterFixture {
                         + directory))
                 .contains("DEPLOYMENT_HELD");
         runOnCluster("rules migrate confirm");
-        runOnCluster(deploy + " --rule-set north --audience default --required-claim app_metadata.region=north");
+        String northRules = FieldOpsExample.readRules()
+                .replace("edition: 3", "edition: 3\n  audience: default\n  required_claim: app_metadata.region=north");
+        runOnCluster("rules deploy --rule-set north " + Files.writeString(directory.resolve("north.yaml"), northRules));
         // A deployment that names no policy keeps the current one.
         cluster.getAdmin().deployRules("default", FieldOpsExample.readRules());
         JsonNode stream = cluster.getAdmin().getActiveStream("default");

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.rules.StatedTokenPolicy;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +30,8 @@ public record TokenPolicy(List<String> audiences, @Nullable String requiredClaim
                         && audiences.stream().allMatch(audience -> audience != null && !audience.isBlank()),
                 "audience is blank.");
         checkArgument(
-                requiredClaim == null || requiredClaim.matches("[^=]+=.+"),
+                requiredClaim == null
+                        || StatedTokenPolicy.CLAIM_FORMAT.matcher(requiredClaim).matches(),
                 "requiredClaim=\"%s\" must have the form NAME=VALUE.",
                 requiredClaim);
         audiences = audiences.stream().distinct().toList();

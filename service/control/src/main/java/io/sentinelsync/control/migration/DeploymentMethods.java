@@ -2,6 +2,7 @@ package io.sentinelsync.control.migration;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -11,7 +12,6 @@ import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,7 +41,7 @@ final class DeploymentMethods {
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
-            TokenPolicy policy = selectPolicy(state, existing, request, rules);
+            TokenPolicy policy = selectPolicy(state, request);
             checkHistoryHidden(metadata, state, existing.get(), policy);
             if (!policy.equals(state.tokenPolicy())) {
                 reason += " The deployment sets %s.".formatted(policy.formatSettings());
@@ -84,43 +84,34 @@ final class DeploymentMethods {
     }
 
     /**
-     * Returns the token policy of a deployment, whose rules {@code existing} has. An option that {@code request} omits keeps
-     * its value. Throws if that value depends on whether a change that the deployment replaces counts, because either
-     * choice can open the rules to tokens that they are not meant for.
+     * Returns the token policy of a deployment. A value that {@code request} omits is the current one. Throws if the rule set's
+     * versions differ in that value, because either choice can open the rules to tokens that they are not meant for.
      */
-    TokenPolicy selectPolicy(
-            RuleSetState state, Optional<StreamRecord> existing, DeployRequest request, SyncRules rules) {
-        StreamRecord base = existing.orElseGet(state::getLatestVersion);
-        List<TokenPolicy> policies = new ArrayList<>(List.of(state.getDeployedPolicy(base)));
-        if (!state.isPolicyTiedToRules()) {
-            state.getDeployedPolicy(base)
-                    .intersectWith(state.tokenPolicy())
-                    .ifPresentOrElse(policy -> policies.set(0, policy), () -> policies.add(state.tokenPolicy()));
-        }
-        TokenPolicyChange held = state.getHeldPolicyChange();
-        if (held != null && base.id().equals(held.streamId())) {
-            policies.add(held.requested());
-        }
-        Candidate candidate = state.candidate();
-        if (existing.isEmpty() && candidate != null) {
-            if (mayDiscardCandidate(state) || hasRules(state.active(), rules)) {
-                policies.add(state.getDeployedPolicy(state.active()));
-            }
-            if (!mayDiscardCandidate(state) && candidate.migration().queued() != null) {
-                policies.add(state.getDeployedPolicy(candidate.stream()));
-            }
-        }
+    static TokenPolicy selectPolicy(RuleSetState state, DeployRequest request) {
         List<TokenPolicy> choices =
-                policies.stream().map(request::overridePolicy).distinct().toList();
+                listPolicies(state).map(request::overridePolicy).distinct().toList();
         if (choices.size() > 1) {
             throw state.createConflict(
-                    "has an incomplete change between %s and %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, or discard that change with %s."
+                    "has an incomplete change between %s and %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, state them in the file, or discard that change with %s."
                             .formatted(
                                     choices.get(0).formatSettings(),
                                     choices.get(1).formatSettings(),
                                     RuleSetMessages.formatCommand("abort", state.getName())));
         }
         return choices.get(0);
+    }
+
+    /** Returns the policies of the rule set, of a held change, and of each version that is not being deleted. */
+    private static Stream<TokenPolicy> listPolicies(RuleSetState state) {
+        Candidate candidate = state.candidate();
+        return Streams.concat(
+                Stream.of(state.tokenPolicy()),
+                Stream.ofNullable(state.getHeldPolicyChange()).map(TokenPolicyChange::requested),
+                state.listVersions().stream()
+                        .filter(stream -> candidate == null
+                                || !candidate.migration().discardsCandidate()
+                                || !stream.equals(candidate.stream()))
+                        .map(state::getDeployedPolicy));
     }
 
     /** Returns the stored history with the current policies, which commands and earlier releases do not record in it. */
@@ -144,10 +135,10 @@ final class DeploymentMethods {
     /** Throws if an option that {@code request} omits would open {@code rules} to tokens that one of their policies in {@code history} refused. */
     void checkEarlierPolicy(RuleSetState state, TokenPolicyHistory history, DeployRequest request, SyncRules rules) {
         for (TokenPolicy earlier : history.listPolicies(rules.getFingerprint())) {
-            TokenPolicy policy = selectPolicy(state, Optional.empty(), request, rules);
+            TokenPolicy policy = selectPolicy(state, request);
             if (!request.overridePolicy(earlier).includesPolicy(policy)) {
                 throw state.createConflict(
-                        "had these rules for %s and would open them to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim."
+                        "had these rules for %s and would open them to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, or state them in the file."
                                 .formatted(earlier.formatSettings(), policy.formatSettings()));
             }
         }

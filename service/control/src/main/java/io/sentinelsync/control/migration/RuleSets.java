@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
@@ -29,9 +30,11 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.Diagnostic;
 import io.sentinelsync.rules.RequestContext;
+import io.sentinelsync.rules.StatedTokenPolicy;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,8 +55,8 @@ public final class RuleSets {
     /**
      * Omitted values take their defaults. A client omits them, because an earlier release refuses unknown fields.
      *
-     * @param audience one string or a list; by default the current audiences, or the rule set's name
-     * @param requiredClaim by default the current one; an empty string removes it
+     * @param audience one string or a list; by default the file's or the current audiences, or the rule set's name
+     * @param requiredClaim by default the file's or the current one; an empty string removes it
      * @param migrate whether a small change builds a second stream too
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -72,6 +75,34 @@ public final class RuleSets {
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean migrate) {
         boolean asksForMigration() {
             return migrate || manual || migrationSeconds != null || retireAfterSeconds != null;
+        }
+
+        /** Adds the values that the rules file states. Throws if an option contradicts them. */
+        DeployRequest withStatedPolicy(StatedTokenPolicy stated) {
+            checkArgument(
+                    audience == null
+                            || stated.audiences() == null
+                            || new HashSet<>(audience).equals(new HashSet<>(stated.audiences())),
+                    "audience=%s differs from the file's audience=%s. Remedy: omit --audience, or change the file.",
+                    audience,
+                    stated.audiences());
+            checkArgument(
+                    requiredClaim == null
+                            || stated.requiredClaim() == null
+                            || requiredClaim.equals(stated.requiredClaim()),
+                    "requiredClaim=\"%s\" differs from the file's requiredClaim=\"%s\". Remedy: omit --required-claim, or change the file.",
+                    requiredClaim,
+                    stated.requiredClaim());
+            return new DeployRequest(
+                    rules,
+                    fileName,
+                    audience == null ? stated.audiences() : audience,
+                    requiredClaim == null ? stated.requiredClaim() : requiredClaim,
+                    manual,
+                    acceptRowLoss,
+                    migrationSeconds,
+                    retireAfterSeconds,
+                    migrate);
         }
 
         TokenPolicy overridePolicy(TokenPolicy current) {
@@ -144,15 +175,17 @@ public final class RuleSets {
     /** Returns what {@link #deployRules} would do now, and changes nothing. */
     public DeploymentPlan planDeployment(String name, DeployRequest request) {
         SyncRules rules = compileRequest(name, request);
-        return methods.planDeployment(metadata.readLatest().join(), name, request, rules);
+        MetadataView latest = metadata.readLatest().join();
+        return methods.planDeployment(latest, name, addStatedPolicy(latest, name, request), rules);
     }
 
     /**
      * Changes the active stream in place or creates a stream for the rules, unless one has them already. {@code
      * connectionCount} sets the default pace of a migration.
      */
-    public DeployResult deployRules(String name, DeployRequest request, long connectionCount) {
+    public DeployResult deployRules(String name, DeployRequest options, long connectionCount) {
         MetadataView latest = metadata.readLatest().join();
+        DeployRequest request = addStatedPolicy(latest, name, options);
         DeployResult result = deployRules(latest, name, request, connectionCount, false, false);
         // An omitted audience or claim comes from the backup, and the lost deployments can have changed it.
         return RulesHold.findActive(latest, name).isEmpty()
@@ -199,6 +232,19 @@ public final class RuleSets {
             }
         }
         return deployStream(name, request, connectionCount, initial, policyHistory, existing, rules);
+    }
+
+    /**
+     * Only an operator's deployment reads these keys. A stored text can have outdated ones, because a deployment that changes
+     * nothing else keeps the stream's text.
+     */
+    private static DeployRequest addStatedPolicy(MetadataView metadataView, String name, DeployRequest request) {
+        StatedTokenPolicy stated = RulesCompiler.readStatedPolicy(
+                requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name));
+        checkArgument(
+                stated.equals(StatedTokenPolicy.OMITTED) || metadataView.isEnabled(FeatureLevel.LEVEL_6),
+                "Nodes of release 0.5.0 cannot compile a file with audience or required_claim. Remedy: upgrade every node, or use --audience and --required-claim instead.");
+        return request.withStatedPolicy(stated);
     }
 
     private SyncRules compileRequest(String name, DeployRequest request) {
@@ -280,7 +326,7 @@ public final class RuleSets {
                 Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
                         .withOverrides(null, request.retireAfterSeconds()),
                 request.acceptRowLoss());
-        TokenPolicy policy = initial.map(state -> methods.selectPolicy(state, existing, request, rules))
+        TokenPolicy policy = initial.map(state -> DeploymentMethods.selectPolicy(state, request))
                 .orElseGet(() -> request.overridePolicy(TokenPolicy.ofAudience(name)));
         List<RequestContext> users = initial.filter(
                         state -> !state.tokenPolicy().equals(policy))

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.control.migration.RuleSets.CommandResult;
@@ -91,7 +93,7 @@ class DeploymentSequenceTest {
         } else {
             applyAction(endOfHold);
         }
-        deployRules("third");
+        deployRules("third", endOfHold.equals("confirm") ? "tablet" : "mobile");
 
         applyAction("abort");
         runSeconds(20);
@@ -440,7 +442,8 @@ class DeploymentSequenceTest {
     void restoresAudienceOfActiveRulesWhenTheyAreDeployedAgain() {
         deployRules("second", "north", "mobile");
 
-        deployRules("good");
+        assertThatThrownBy(() -> deployRules("good")).hasMessageContaining("must name its values");
+        deployRules("good", "north");
         applyAction("abort");
 
         assertThat(getAudiences()).containsExactly("north");
@@ -552,10 +555,12 @@ class DeploymentSequenceTest {
     }
 
     @Test
-    void inheritsAudienceOfMigrationThatContinues() {
+    void inheritsNoAudienceWhileVersionsOfMigrationDiffer() {
         deployRules("second", "north", "mobile");
         runSeconds(2);
-        deployRules("third");
+
+        assertThatThrownBy(() -> deployRules("third")).hasMessageContaining("must name its values");
+        deployRules("third", "north", "mobile");
 
         assertThat(listVersionsOpenTo("mobile")).containsExactly(2, 3);
     }
@@ -608,7 +613,8 @@ class DeploymentSequenceTest {
                                 .tokenPolicy()
                                 .audiences())
                         .containsExactly("north");
-            case "deployment" -> deployRules("good");
+            case "deployment" ->
+                assertThatThrownBy(() -> deployRules("good")).hasMessageContaining("must name its values");
             default -> {
                 deployRules(
                         "corrected", nextStep.equals("abort") ? new String[] {"north"} : new String[] {"north", "web"});
@@ -645,7 +651,7 @@ class DeploymentSequenceTest {
         connectedAudiences = List.of();
         deployRules("second", "mobile");
         runSeconds(20);
-        deployRules("third");
+        deployRules("third", "mobile");
         runSeconds(55);
 
         applyAction("abort");
@@ -662,6 +668,80 @@ class DeploymentSequenceTest {
 
         assertThat(state.withoutRevisionPolicies().withDeployedPolicies()).isEqualTo(state);
         assertThat(state.withDeployedPolicies()).isEqualTo(state);
+    }
+
+    @Test
+    void restoresAudienceAndClaimWithTheFileThatStatesThem() {
+        connectedAudiences = List.of();
+        DeployRequest first = createFileRequest("good", "audience: north, required_claim: role=staff");
+        assertThat(ruleSets.deployRules("north", first, 0).streamCreated()).isFalse();
+        ruleSets.deployRules(
+                "north", createFileRequest("restricted", "audience: [north, partner], required_claim: none"), 0);
+        runSeconds(100);
+        assertThat(getState().tokenPolicy()).isEqualTo(new TokenPolicy(List.of("north", "partner"), null));
+
+        assertThat(ruleSets.planDeployment("north", first).method()).isEqualTo(DeploymentPlan.Method.MIGRATION);
+        ruleSets.deployRules("north", first, 0);
+        runSeconds(100);
+
+        assertThat(getState().active().version()).isEqualTo(3);
+        assertThat(getState().tokenPolicy()).isEqualTo(new TokenPolicy(List.of("north"), "role=staff"));
+    }
+
+    @Test
+    void keepsRequiredClaimThatFileOmits() {
+        connectedAudiences = List.of();
+        ruleSets.deployRules("north", createFileRequest("good", "required_claim: role=staff"), 0);
+
+        ruleSets.deployRules("north", createFileRequest("second", "audience: mobile"), 0);
+
+        assertThat(getState().tokenPolicy()).isEqualTo(new TokenPolicy(List.of("mobile"), "role=staff"));
+    }
+
+    @Test
+    void refusesOptionThatContradictsTheFile() {
+        String rules = createFileRequest("second", "audience: [north, web], required_claim: none")
+                .rules();
+
+        for (DeployRequest request : List.of(
+                new DeployRequest(rules, null, List.of("north"), null, false, false, null, null, false),
+                new DeployRequest(rules, null, null, "role=staff", false, false, null, null, false))) {
+            assertThatThrownBy(() -> ruleSets.planDeployment("north", request))
+                    .hasMessageContaining("differs from the file");
+            assertThatThrownBy(() -> ruleSets.deployRules("north", request, 0))
+                    .hasMessageContaining("differs from the file");
+        }
+        var agreeing = new DeployRequest(rules, null, List.of("web", "north"), "", false, false, null, null, false);
+        assertThat(ruleSets.deployRules("north", agreeing, 0).changed()).isTrue();
+    }
+
+    @Test
+    void refusesFileWithAudienceBelowFeatureLevel6() {
+        metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_5))
+                .join();
+
+        assertThatThrownBy(() -> ruleSets.deployRules("north", createFileRequest("second", "audience: north"), 0))
+                .hasMessageContaining("upgrade every node");
+    }
+
+    @Test
+    void ignoresOutdatedAudienceOfStoredTextInRollback() {
+        ruleSets.deployRules("north", createFileRequest("second", "audience: [north, partner]"), 0);
+        runSeconds(100);
+        ruleSets.deployRules("north", createFileRequest("second", "audience: north"), 0);
+        assertThat(ruleSets.deployRules("north", createFileRequest("third", "audience: north"), 0)
+                        .inPlace())
+                .isTrue();
+
+        applyAction("rollback");
+
+        assertThat(getState().active().rulesText()).contains("partner");
+        assertThat(listVersionsOpenTo("partner")).isEmpty();
+    }
+
+    private static DeployRequest createFileRequest(String column, String settings) {
+        String rules = createRequest(column).rules().replace("edition: 3", "edition: 3, " + settings);
+        return new DeployRequest(rules, null, null, null, false, false, null, null, false);
     }
 
     private MetadataView restoreExport(Map<String, Integer> versions) {

@@ -2,6 +2,7 @@ package io.sentinelsync.rules.compiler;
 
 import io.sentinelsync.rules.Diagnostic;
 import io.sentinelsync.rules.RulesException;
+import io.sentinelsync.rules.StatedTokenPolicy;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.QueryPlanner.Branch;
 import io.sentinelsync.rules.compiler.QueryPlanner.ParameterQuery;
@@ -65,6 +66,11 @@ public final class RulesCompiler {
     /** Like {@link #compileRules}, but accepts any qualifier, because {@code database} can have been renamed since the deployment. */
     public static CompiledRules compileDeployedRules(String text, String fileName, String database) {
         return new RulesCompiler(new RulesFile(text, fileName), database, false).compileSections();
+    }
+
+    /** Returns the audience and the required claim of {@code text}, which are no part of its compiled rules. */
+    public static StatedTokenPolicy readStatedPolicy(String text, String fileName) {
+        return new RulesCompiler(new RulesFile(text, fileName), SyncRules.ANY_DATABASE, false).config.statedPolicy();
     }
 
     private CompiledRules compileSections() {
