@@ -7,6 +7,7 @@ import java.util.Locale;
 /** The stages of a confirmation, in order. docs/runbook.md lists what delays each. */
 public enum ConfirmationStage {
     BUMP_WAIT,
+    ROUND,
     SOURCE_WRITE,
     DELIVERY,
     EVALUATION,

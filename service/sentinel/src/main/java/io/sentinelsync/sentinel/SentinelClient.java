@@ -15,6 +15,12 @@ public interface SentinelClient {
 
     void requestCheckpoint(String ruleSet, long userKey, long nonce);
 
+    /** Replaces the stream's expectation at the writer and at the standby. Needs feature level 6. */
+    default void registerExpectation(Registration registration) {}
+
+    /** Requests a bump with {@link Stamp.CheckpointRequest#createRoundRequest}, after a round for the stream's expectation. */
+    default void requestRound(StreamId streamId, long nonce) {}
+
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
 

@@ -16,5 +16,14 @@ public sealed interface Stamp {
     record Barrier(StreamId streamId, long nonce) implements Stamp {}
 
     /** A client's checkpoint request, for every stream of {@code ruleSet}. */
-    record CheckpointRequest(String ruleSet, long userKey, long nonce) implements Stamp {}
+    record CheckpointRequest(String ruleSet, long userKey, long nonce) implements Stamp {
+        /** Returns a request of no rule set, whose only effect is a round for the expectation of {@code streamId}. */
+        public static CheckpointRequest createRoundRequest(StreamId streamId, long nonce) {
+            return new CheckpointRequest("", streamId.value(), nonce);
+        }
+
+        public boolean isRoundRequest() {
+            return ruleSet.isEmpty();
+        }
+    }
 }

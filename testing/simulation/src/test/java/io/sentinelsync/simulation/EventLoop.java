@@ -26,6 +26,9 @@ final class EventLoop {
     private long nowNanos;
     private long taskCount;
 
+    /** A test lowers this to arrange one interleaving exactly. */
+    long maxMessageMillis = Long.MAX_VALUE;
+
     EventLoop(long seed) {
         random = new SplittableRandom(seed);
         // Like System.nanoTime, the clock has an arbitrary origin.
@@ -62,7 +65,8 @@ final class EventLoop {
 
     /** Runs {@code action} after a delay with a long tail, so messages overtake each other. */
     void sendMessage(Runnable action) {
-        scheduleTask(drawDuration(drawChance(0.9) ? 4 : drawChance(0.9) ? 40 : 400), action);
+        scheduleTask(
+                drawDuration(Math.min(maxMessageMillis, drawChance(0.9) ? 4 : drawChance(0.9) ? 40 : 400)), action);
     }
 
     void runFor(Duration duration) {

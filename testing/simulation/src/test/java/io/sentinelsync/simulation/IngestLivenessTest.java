@@ -259,9 +259,6 @@ class IngestLivenessTest extends ScenarioTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each delete expires the checks in advance; see journal/bug-queue-doubles-lag.md",
-            withExceptions = AssertionError.class)
     void answersWithinRequestTimeoutDuringLagAndDeletesOfReferenceKey() {
         source.putDocument("parts", 0, FIRST_OWNER, false);
         writeFor(Duration.ofSeconds(5));
@@ -269,6 +266,27 @@ class IngestLivenessTest extends ScenarioTestBase {
             loop.scheduleTask(Duration.ofSeconds(second), () -> {
                 source.deleteDocument("parts", 0);
                 source.putDocument("parts", 0, FIRST_OWNER, false);
+            });
+        }
+        raiseLag(spools, 11);
+        writeFor(Duration.ofSeconds(25));
+
+        long nonce = stream.requestCheckpoint();
+        writeFor(Duration.ofSeconds(20));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+    }
+
+    /** No reference key exists any more by the time the stream selects it. */
+    @Test
+    void answersWithinRequestTimeoutWhileDocumentsLiveForLessThanLag() {
+        source.putDocument("parts", 0, FIRST_OWNER, false);
+        writeFor(Duration.ofSeconds(5));
+        for (int id = 1; id < ModelSource.MAX_DOCUMENT_COUNT; id++) {
+            int newId = id;
+            loop.scheduleTask(Duration.ofMillis(400L * id), () -> {
+                source.putDocument("parts", newId, FIRST_OWNER, false);
+                source.deleteDocument("parts", newId - 5);
             });
         }
         raiseLag(spools, 11);

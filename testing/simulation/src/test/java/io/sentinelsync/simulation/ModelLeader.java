@@ -1,5 +1,6 @@
 package io.sentinelsync.simulation;
 
+import com.google.common.collect.ContiguousSet;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -20,18 +21,23 @@ import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +52,9 @@ import java.util.random.RandomGenerator;
 final class ModelLeader extends ProtocolDriver implements AsyncSource {
     final StreamProtocol protocol;
 
+    /** The catalog checks that this leader has started itself. */
+    int checkCount;
+
     private final Simulation simulation;
     private final EventLoop loop;
     private final ModelStream stream;
@@ -58,6 +67,8 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     private final List<Operation> withheldOperations = new ArrayList<>();
     private final long electedAtSequence;
     private final RandomGenerator probeRandom;
+    private final Set<Long> registeredHashes = new HashSet<>();
+    private CompletableFuture<Void> lastRegistration;
     private long lastEntryHash;
     private long currentCursorId;
     private ModelSource.Cursor cursor;
@@ -167,6 +178,29 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
+    public CollectionFilter getCollectionFilter() {
+        return rules.collections();
+    }
+
+    @Override
+    public void registerExpectation(CatalogExpectation expectation) {
+        registeredHashes.add(expectation.getHash());
+        lastRegistration = simulation.sendRegistration(new Registration(stream.id, Simulation.RULE_SET, expectation));
+    }
+
+    @Override
+    public void requestRound(long nonce) {
+        // Both messages use one connection.
+        lastRegistration.thenRun(
+                () -> simulation.sendStamp(Stamp.CheckpointRequest.createRoundRequest(stream.id, nonce)));
+    }
+
+    @Override
+    public boolean hasFeatureLevel6() {
+        return simulation.hasFeatureLevel6;
+    }
+
+    @Override
     public void reportDamage(long epoch, String reason) {
         if (!simulation.drawMessageFault()) {
             simulation.writers.get(1).getUpdater().reportDamage(epoch, reason);
@@ -198,6 +232,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
 
     @Override
     public void checkCatalog(long checkId, Map<String, DocumentKey> keys) {
+        checkCount++;
         callSource(
                 () -> simulation.source.checkCatalog(rules.collections(), keys),
                 (reply, nowNanos) -> protocol.onCheckCompleted(checkId, reply, nowNanos),
@@ -299,6 +334,9 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                     if (simulation.defect == Defect.SCOPE_NAMES_OTHER_COLLECTION) {
                         events.replaceAll(ModelLeader::replaceScope);
                     }
+                    if (simulation.defect == Defect.UNSOUND_EXPECTATION_IS_ACCEPTED) {
+                        events.replaceAll(this::acceptEarlierExpectations);
+                    }
                     protocol.onEvents(cursorId, events, prefetch, nowNanos);
                     prefetch.close();
                     fetchBatch(cursorId, opened);
@@ -327,6 +365,27 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         if (stream.getLeader().equals(this)) {
             stream.electLeader();
         }
+    }
+
+    /** Makes a bump that lists any expectation of this leader appear to list the current one. */
+    private StreamEvent acceptEarlierExpectations(StreamEvent event) {
+        if (!(event instanceof StreamEvent.Sentinel sentinel)
+                || !(sentinel.content() instanceof SentinelDocument bump)
+                || Collections.disjoint(registeredHashes, bump.round().heldHashes())) {
+            return event;
+        }
+        var allHashes = new RoundResult(ContiguousSet.closed(Long.MIN_VALUE, Long.MAX_VALUE), Set.of());
+        return new StreamEvent.Sentinel(
+                sentinel.token(),
+                new SentinelDocument(
+                        bump.epoch(),
+                        bump.counter(),
+                        bump.offset(),
+                        bump.nonce(),
+                        bump.barriers(),
+                        bump.requests(),
+                        allHashes),
+                sentinel.knownEpoch());
     }
 
     private static StreamEvent replaceScope(StreamEvent event) {

@@ -4,6 +4,8 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -28,6 +30,8 @@ import org.bson.BsonNumber;
 final class ModelSentinelStore implements SentinelStore {
     private static final List<String> OWNER_FIELDS = List.of(VERSION_FIELD, CLUSTER_FIELD);
 
+    final ModelRounds rounds;
+
     private final Simulation simulation;
     private final EventLoop loop;
     private final ModelSource source;
@@ -36,11 +40,16 @@ final class ModelSentinelStore implements SentinelStore {
     /** Sends the write of a repair. A test replaces it to pause the node at that point. */
     Executor repairSender;
 
+    /** Sends a bump that follows a round. A test replaces it to delay that bump. */
+    Executor checkedBumpSender;
+
     ModelSentinelStore(Simulation simulation) {
         this.simulation = simulation;
         loop = simulation.loop;
         source = simulation.source;
         repairSender = loop::sendMessage;
+        checkedBumpSender = loop::sendMessage;
+        rounds = new ModelRounds(simulation);
     }
 
     /** Adds {@code request} to a bump that the source has applied but not yet acknowledged, and returns whether there is one. */
@@ -70,6 +79,22 @@ final class ModelSentinelStore implements SentinelStore {
     @Override
     public OptionalLong bumpSentinel(
             long epoch, long minCounter, long ceiling, BsonDocument fields, BooleanSupplier acceptsConnection) {
+        return bumpAfterRound(null, epoch, minCounter, ceiling, fields, acceptsConnection);
+    }
+
+    @Override
+    public CompletableFuture<Round> startRound(RoundRequest request) {
+        return rounds.startRound(request);
+    }
+
+    @Override
+    public OptionalLong bumpAfterRound(
+            Round round,
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            BooleanSupplier acceptsConnection) {
         if (!acceptsConnection.getAsBoolean()) {
             throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The connection was not accepted.");
         }
@@ -79,7 +104,11 @@ final class ModelSentinelStore implements SentinelStore {
             return callSource(loop::sendMessage, OptionalLong::empty);
         }
         try {
-            return writeSource(loop::sendMessage, () -> applyBump(epoch, minCounter, ceiling, fields));
+            return round == null
+                    ? writeSource(loop::sendMessage, () -> applyBump(epoch, minCounter, ceiling, fields))
+                    : writeSource(
+                            checkedBumpSender,
+                            () -> applyBump(epoch, minCounter, ceiling, rounds.addResult(round, fields)));
         } finally {
             unacknowledgedBump = null;
         }

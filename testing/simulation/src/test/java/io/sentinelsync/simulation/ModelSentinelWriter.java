@@ -1,13 +1,19 @@
 package io.sentinelsync.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
+import io.sentinelsync.sentinel.protocol.RoundScheduler;
 import io.sentinelsync.sentinel.service.SimulatedUpdater;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
 import java.time.Duration;
 import java.util.List;
 
-/** One node's sentinel writer: the production scheduler, and the production updater in a coroutine. */
+/** One node's sentinel writer: the production schedulers, and the production updater in a coroutine. */
 final class ModelSentinelWriter {
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -18,6 +24,7 @@ final class ModelSentinelWriter {
     private final EventLoop loop;
     private final BumpScheduler scheduler =
             new BumpScheduler(Duration.ofSeconds(1).dividedBy(300), 64);
+    private final RoundScheduler rounds = new RoundScheduler(scheduler);
     private SimulatedUpdater updater;
     private boolean hasPreviousBumpFailed;
 
@@ -44,6 +51,11 @@ final class ModelSentinelWriter {
         startBumpIfDue();
     }
 
+    void registerExpectation(Registration registration) {
+        rounds.registerExpectation(registration, loop.getNanos());
+        startRoundIfDue();
+    }
+
     /** A restarted writer cannot notice a restore from backup, which leaves that to the streams. */
     void restartWriter() {
         updater = new SimulatedUpdater(store, metadata, loop::getInstant);
@@ -53,21 +65,34 @@ final class ModelSentinelWriter {
         loop.coroutines.startCoroutine(() -> loop.scheduleTask(updater.probeSource(), this::probeSource));
     }
 
+    private void startRoundIfDue() {
+        RoundRequest request = rounds.startRound(loop.getNanos());
+        if (request != null) {
+            // A task of the loop, unlike a callback, reports its exception.
+            store.startRound(request)
+                    .whenComplete((round, failure) -> loop.scheduleTask(Duration.ZERO, () -> {
+                        rounds.finishRound(requireNonNull(round, String.valueOf(failure)));
+                        startBumpIfDue();
+                    }));
+        }
+    }
+
     private void startBumpIfDue() {
-        List<Stamp> stamps = scheduler.startBump(loop.getNanos());
-        if (stamps.isEmpty()) {
+        RoundScheduler.Bump bump = rounds.startBump(loop.getNanos());
+        startRoundIfDue();
+        if (bump == null) {
             scheduler
                     .getDelayNanos(loop.getNanos())
                     .ifPresent(delay -> loop.scheduleTask(Duration.ofNanos(delay), this::startBumpIfDue));
         } else {
-            loop.coroutines.startCoroutine(() -> attemptBump(stamps));
+            loop.coroutines.startCoroutine(() -> attemptBump(bump.stamps(), bump.round()));
         }
     }
 
-    private void attemptBump(List<Stamp> stamps) {
+    private void attemptBump(List<Stamp> stamps, Round round) {
         boolean isAcknowledged;
         try {
-            isAcknowledged = updater.writeBump(stamps);
+            isAcknowledged = updater.writeBump(stamps, round);
         } catch (ServiceException e) {
             isAcknowledged = false;
         }

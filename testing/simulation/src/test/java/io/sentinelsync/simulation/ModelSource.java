@@ -365,6 +365,11 @@ final class ModelSource {
         closeCursors();
     }
 
+    /** Returns a number that rises with each failover or restore, which breaks all connections. */
+    long getConnectionGeneration() {
+        return cursorGeneration;
+    }
+
     void closeCursors() {
         cursorGeneration++;
         notifyListeners();

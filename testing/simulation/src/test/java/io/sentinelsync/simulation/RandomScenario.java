@@ -88,6 +88,9 @@ final class RandomScenario {
         loop.scheduleTask(loop.drawDuration(20_000), () -> simulation.sharesScans = true);
         simulation.chainsReads = simulation.sharesScans && loop.drawChance(0.8);
         loop.scheduleTask(Duration.ofSeconds(20), () -> simulation.chainsReads = true);
+        // A quarter of the clusters reach feature level 6, and with it rounds, only late in the run.
+        simulation.hasFeatureLevel6 = seed % 4 != 0;
+        loop.scheduleTask(FAULT_PHASE.multipliedBy(3).dividedBy(4), () -> simulation.hasFeatureLevel6 = true);
         simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.01, 0.05));
         source.maxRedeliveredEvents = loop.drawElement(List.of(0, 3, 30));
         source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));

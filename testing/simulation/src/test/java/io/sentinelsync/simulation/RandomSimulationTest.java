@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reproduce a failure with {@code -Dsimulation.firstSeed=SEED -Dsimulation.seedCount=1}. */
 class RandomSimulationTest {
@@ -66,9 +65,6 @@ class RandomSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An update of the new collection excuses the missing key; see journal/bug-rename-after-out.md",
-            withExceptions = AssertionError.class)
     void keepsPromisesWhileRenamesFollowOut() {
         runSeeds(RENAME_SEED_COUNT, false, RandomScenario::withRenamesAfterOut);
     }
@@ -89,11 +85,18 @@ class RandomSimulationTest {
         }
     }
 
-    /** Random faults rarely undo a chunk's read, so the scenario tests have the defects that need that. */
+    /** Random faults rarely undo a chunk's read or fall between the reads of a round, so the scenario tests have the defects that need that. */
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"NONE", "REOPEN_IS_NOT_REPORTED", "WORKER_REUSES_EARLIER_READ"})
+            names = {
+                "NONE",
+                "REOPEN_IS_NOT_REPORTED",
+                "WORKER_REUSES_EARLIER_READ",
+                "ROUND_IS_NOT_ORDERED",
+                "ROUND_SURVIVES_RECONNECTION",
+                "UNSOUND_EXPECTATION_IS_ACCEPTED"
+            })
     void findsIntroducedDefect(Defect defect) {
         // With some seeds, a defect breaks another promise first. The checker must also find the expected violation.
         assertThat(LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
@@ -121,6 +124,7 @@ class RandomSimulationTest {
     }
 
     private static UnaryOperator<RandomScenario> selectVariant(Defect defect) {
+
         if (defect.needsRulesChanges()) {
             return RandomScenario::withRulesChanges;
         }

@@ -6,6 +6,7 @@ import io.sentinelsync.ingest.protocol.StreamFilter;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.scan.WorkerLimits;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.SourceError;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +58,7 @@ final class Simulation {
 
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;
+    boolean hasFeatureLevel6 = true;
     boolean dropsStamps;
     long checkpointLowerBound;
     Defect defect;
@@ -125,6 +128,22 @@ final class Simulation {
             ModelSentinelWriter writer = writers.get(drawMessageFault() ? 1 : 0);
             loop.sendMessage(() -> writer.submitStamp(stamp));
         }
+    }
+
+    /** Sends {@code registration} to both writers, either of which can miss it. Completes when it is due at the first. */
+    CompletableFuture<Void> sendRegistration(Registration registration) {
+        var arrival = new CompletableFuture<Void>();
+        for (ModelSentinelWriter writer : writers) {
+            loop.sendMessage(() -> {
+                if (!drawMessageFault()) {
+                    writer.registerExpectation(registration);
+                }
+                if (writer.equals(writers.get(0))) {
+                    arrival.complete(null);
+                }
+            });
+        }
+        return arrival;
     }
 
     /** Renames {@code collection} over {@code target}, or drops it if {@code target} is null, with no event. */

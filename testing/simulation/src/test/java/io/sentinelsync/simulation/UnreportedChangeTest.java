@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request follows a change for which the source has no event. Its answer must include that change (P3). */
 @ParameterizedClass(name = "seed={0}")
@@ -351,9 +350,6 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An update of the new collection excuses the missing key; see journal/bug-rename-after-out.md",
-            withExceptions = PromiseChecker.Violation.class)
     void answersAfterOutThatIsFollowedByRenameAndUpdate() {
         source.maxReadLagCommits = 0;
         putParts(0, 10);

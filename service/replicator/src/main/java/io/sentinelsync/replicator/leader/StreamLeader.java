@@ -26,6 +26,9 @@ import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
+import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.source.CatalogExpectation;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.ObservedRequest;
 import java.security.SecureRandom;
@@ -56,6 +59,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     private final ReplicatorContext context;
     private final StreamId streamId;
+    private final String ruleSet;
     private final StreamSource source;
     private final CursorRouter router;
     private final ScanClient scans;
@@ -98,6 +102,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         router = source.createRouter();
         scans = new ScanClient(source.getStreamRules().id(), context.scans());
         streamId = stream.id();
+        ruleSet = stream.ruleSet();
         tracer = new ConfirmationTracer(context, stream);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         protocol = new StreamProtocol(
@@ -182,6 +187,21 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     @Override
     public void requestBarrier(long nonce) {
         context.sentinel().requestBarrier(streamId, nonce);
+    }
+
+    @Override
+    public CollectionFilter getCollectionFilter() {
+        return source.getFilter();
+    }
+
+    @Override
+    public void registerExpectation(CatalogExpectation expectation) {
+        context.sentinel().registerExpectation(new Registration(streamId, ruleSet, expectation));
+    }
+
+    @Override
+    public void requestRound(long nonce) {
+        context.sentinel().requestRound(streamId, nonce);
     }
 
     @Override

@@ -70,6 +70,10 @@ public final class StreamSource {
                         streamId, metadata, context.resources().getBlockingPool())::compressRow);
     }
 
+    CollectionFilter getFilter() {
+        return filter;
+    }
+
     StreamRules getStreamRules() {
         return streamRules;
     }

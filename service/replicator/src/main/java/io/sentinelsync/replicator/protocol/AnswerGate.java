@@ -1,6 +1,8 @@
 package io.sentinelsync.replicator.protocol;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexKeys;
@@ -12,6 +14,7 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,75 +22,31 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds the answers to checkpoint requests on a source that drops, renames and truncates collections without events (P3).
- * A check that starts after a request's sentinel event must show one shard, the identities that the stream has recorded, and
- * the {@link ReferenceKey} of each collection. A new collection that it lists can be the target of a rename, so its scan must end
- * too, whatever events it has had. One check is in progress at a time, and serves all earlier requests.
- *
- * <p>A missing reference key can be a delete that the stream has yet to apply. An update or delete of that key proves that it still
- * existed after the requests. If a barrier arrives first, the check is repeated, because the server may have lacked the
- * key's insert. The same outcome then shows a removal without an event.
+ * Usually the round before a request's bump verifies it; see {@link RoundTracker}. For the other requests, a check that
+ * follows the request's sentinel event must show one shard, the identities that the stream has recorded, and the {@link
+ * ReferenceKey} of each collection. A new collection that it lists can be the target of a rename, so its scan must end too,
+ * whatever events it has had. One check reads the source at a time, and serves all earlier requests.
  *
  * <p>A reference key that exists can have been inserted again since the requests. Their answers therefore wait for a barrier that follows
  * the check, by which the stream has seen that insert.
+ *
+ * <p>A missing reference key can be a delete that the stream has yet to apply; {@link PendingCheck} says when such an event
+ * replaces the key. If the barrier arrives first, the check is repeated, because the server may have lacked the key's insert. The
+ * same outcome then shows a removal without an event.
  *
  * <p>A check also serves the requests that the stream has yet to receive, through the sentinel that it read first. A lagging stream therefore
  * checks in advance, so that a request does not wait for the lag twice.
  */
 final class AnswerGate {
-    /** The reference keys that consecutive checks look up. */
-    private static final class CheckedKeys {
-        final Map<String, Bytes> indexKeys;
-
-        /** After this checkpoint counter, a truncation can remove indexed keys and none of {@code indexKeys}. */
-        long maxCounter = Long.MAX_VALUE;
-
-        CheckedKeys(Map<String, Bytes> indexKeys) {
-            this.indexKeys = Map.copyOf(indexKeys);
-        }
-    }
-
-    private static final class Check {
-        final long id;
-        final SentinelId lowWatermark;
-        final long checkpointCounter;
-        final CheckedKeys keys;
-
-        /** The index key, by collection, of each reference key that neither the reply nor an event has shown. */
-        final Map<String, Bytes> missingKeys;
-
-        /** The listed collections whose scan has not ended. */
-        final Set<String> unscannedCollections = new HashSet<>();
-
-        boolean hasReply;
-        long replyNanos;
-
-        /**
-         * The checkpoint counter of the sentinel that the source returned before the listing and the keys. It is 0 if a key was
-         * missing, because an event of that key proves nothing for the requests that follow the event.
-         */
-        long readCounter;
-
-        /** Only a poll causes the rescan, because this listing can be older than the recorded identities. */
-        boolean hasReplacedCollections;
-
-        long barrierIndex;
-
-        Check(long id, SentinelId lowWatermark, long checkpointCounter, CheckedKeys keys) {
-            this.id = id;
-            this.lowWatermark = lowWatermark;
-            this.checkpointCounter = checkpointCounter;
-            this.keys = keys;
-            missingKeys = new TreeMap<>(keys.indexKeys);
-        }
-    }
-
     private final IndexOverlay index;
     private final Sequencer sequencer;
     private final BarrierScheduler barriers;
@@ -97,10 +56,11 @@ final class AnswerGate {
     private final StreamEffects effects;
     private final long stallTimeoutNanos;
     private final FailureStreak failures;
+    private final RoundTracker rounds;
     private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
 
-    /** The checks whose barriers are outstanding, oldest first. */
-    private final Deque<Check> passedChecks = new ArrayDeque<>();
+    /** The checks that only wait for their barriers, oldest first. */
+    private final Deque<PendingCheck> repliedChecks = new ArrayDeque<>();
 
     /** The ID of the check whose reply each extra barrier follows, in ascending order. */
     private final Map<Stamp.Barrier, Long> checkIdsByBarrier = new LinkedHashMap<>();
@@ -111,14 +71,26 @@ final class AnswerGate {
     /** The last check whose extra barrier has arrived. That barrier follows the replies of all earlier checks too. */
     private long confirmedCheckId;
 
-    private CheckedKeys checkedKeys = new CheckedKeys(Map.of());
+    /** The reference keys of the last check. */
+    private Map<String, Bytes> checkedKeys = Map.of();
+
+    /** The collections that have lost their key of {@link #checkedKeys}, or gained their first. */
+    private final Set<String> changedCollections = new HashSet<>();
+
+    /** The collections whose reference key had an update or delete since the last sentinel event. */
+    private final Set<String> recentlyProven = new HashSet<>();
+
+    /** By collection, the counter before which events exclude a truncation. A sentinel event has followed those events. */
+    private final Map<String, Long> provenCounters = new HashMap<>();
+
+    private long lastSentinelCounter;
 
     /** The checkpoint counter of the sentinel that the previous poll read. */
     private long polledCounter;
 
     private boolean isAdvanceCheckDue;
     private long lastCheckId;
-    private @Nullable Check check;
+    private @Nullable PendingCheck check;
 
     AnswerGate(
             IndexOverlay index,
@@ -138,27 +110,38 @@ final class AnswerGate {
         this.effects = effects;
         this.stallTimeoutNanos = stallTimeoutNanos;
         failures = new FailureStreak(stallTimeoutNanos);
+        rounds = new RoundTracker(sequencer, this::findCatalogState, barriers, effects);
     }
 
     /** Applies {@code document} to the sequencer and the reference keys, and returns whether the index had its key. */
     boolean applyChange(EvaluatedDocument document) {
         String collection = document.collection();
         ReferenceKey referenceKey = getReferenceKey(collection);
+        Bytes indexKey = document.indexKey();
+        if (!document.isInsert() && referenceKey.matchesKey(indexKey)) {
+            recentlyProven.add(collection);
+        }
         boolean wasIndexed = sequencer.applyChange(document);
         referenceKey.observeChange(document, wasIndexed);
-        suspectedKeys.remove(collection, document.indexKey());
-        if (!document.isInsert() && check != null) {
-            check.missingKeys.remove(collection, document.indexKey());
+        suspectedKeys.remove(collection, indexKey);
+        Bytes checkedKey = checkedKeys.get(collection);
+        if (!document.isInsert() && indexKey.equals(checkedKey)) {
+            listChecks().forEach(pending -> pending.observeExistingKey(collection, indexKey));
         }
-        Bytes checkedKey = checkedKeys.indexKeys.get(collection);
-        if (document.indexRecord() == null ? document.indexKey().equals(checkedKey) : checkedKey == null) {
-            expireCheckedKeys();
+        if (document.indexRecord() == null ? indexKey.equals(checkedKey) : checkedKey == null) {
+            observeKeyChange(collection);
         }
         return wasIndexed;
     }
 
-    private void expireCheckedKeys() {
-        checkedKeys.maxCounter = Math.min(checkedKeys.maxCounter, sequencer.getHighestCounter());
+    private void observeKeyChange(String collection) {
+        if (changedCollections.add(collection)) {
+            listChecks().forEach(pending -> pending.observeKeyChange(collection, sequencer.getHighestCounter()));
+        }
+    }
+
+    private Iterable<PendingCheck> listChecks() {
+        return check == null ? repliedChecks : Iterables.concat(repliedChecks, List.of(check));
     }
 
     /** Reports a poll that found no replaced collection. A check whose listing it contradicts is repeated. */
@@ -169,18 +152,32 @@ final class AnswerGate {
             check = null;
         }
         referenceKeys.keySet().retainAll(listCollections());
+        provenCounters.keySet().retainAll(referenceKeys.keySet());
     }
 
-    void observeSentinel(SentinelDocument sentinel) {
+    /** Returns whether the round before {@code sentinel} has found a dropped or replaced collection. */
+    boolean observeSentinel(SentinelDocument sentinel) {
         for (Stamp.Barrier barrier : sentinel.barriers()) {
             confirmedCheckId = Math.max(confirmedCheckId, checkIdsByBarrier.getOrDefault(barrier, 0L));
         }
         removeExtraBarriers(confirmedCheckId);
+        recentlyProven.forEach(collection -> provenCounters.put(collection, lastSentinelCounter));
+        recentlyProven.clear();
+        lastSentinelCounter = sequencer.getHighestCounter();
+        for (PendingCheck pending : listChecks()) {
+            if (pending.hasReadCounter(lastSentinelCounter)) {
+                pending.listChangedCollections().stream()
+                        .filter(collection -> getReferenceKey(collection).findIndexKey() == null)
+                        .forEach(collection -> provenCounters.put(collection, lastSentinelCounter));
+                pending.setProvenCounters(provenCounters);
+            }
+        }
+        return rounds.observeSentinel(sentinel);
     }
 
     /** Repeats the checks that no barrier has confirmed, because a restore can undo the insert of a key that they found. */
     void discardUnconfirmedChecks() {
-        passedChecks.removeIf(passed -> !isConfirmed(passed));
+        repliedChecks.removeIf(replied -> !isConfirmed(replied));
         if (check != null && !isConfirmed(check)) {
             check = null;
         }
@@ -189,7 +186,8 @@ final class AnswerGate {
     /** Discards the checks in progress, whose requests a snapshot has discarded too. */
     void observeRescan() {
         suspectedKeys.clear();
-        passedChecks.clear();
+        repliedChecks.clear();
+        rounds.discardRounds();
         check = null;
         failures.recordSuccess();
     }
@@ -199,13 +197,49 @@ final class AnswerGate {
     }
 
     void startCheckIfDue(SentinelId lastSentinel, long nowNanos) {
+        rounds.updateRegistration(nowNanos);
         // Only a successful check ends a stall, during which no checkpoint covers further requests.
         if (check != null
                 || (sequencer.getState() != StreamState.STREAMING && !sequencer.hasCoveredRequests(0))
-                || !(hasUncheckedRequests() || isAdvanceCheckDue || failures.getLastReason() != null)
-                || !failures.isRetryDue(nowNanos)) {
+                || !failures.isRetryDue(nowNanos)
+                || !(isAdvanceCheckDue || failures.getLastReason() != null || needsCheck(nowNanos))) {
             return;
         }
+        Map<String, Bytes> indexKeys = findReferenceKeys();
+        Sets.union(checkedKeys.keySet(), indexKeys.keySet()).stream()
+                .filter(collection -> !Objects.equals(checkedKeys.get(collection), indexKeys.get(collection)))
+                .forEach(this::observeKeyChange);
+        checkedKeys = indexKeys;
+        changedCollections.clear();
+        isAdvanceCheckDue = false;
+        check = new PendingCheck(
+                ++lastCheckId,
+                lastSentinel,
+                sequencer.getHighestCounter(),
+                catalog.getIdentities().keySet(),
+                indexKeys,
+                suspectedKeys);
+        check.setProvenCounters(provenCounters);
+        effects.checkCatalog(lastCheckId, decodeKeys(indexKeys));
+    }
+
+    /** Returns whether requests wait that neither an earlier check nor a further round can serve. */
+    private boolean needsCheck(long nowNanos) {
+        long checkedCounter = repliedChecks.isEmpty() ? 0 : repliedChecks.getLast().startCounter;
+        return sequencer.hasCoveredRequests(checkedCounter) && !rounds.requestRound(checkedCounter, nowNanos);
+    }
+
+    /** Returns null while a collection awaits its scan, because a rename can have filled it. */
+    private RoundTracker.@Nullable CatalogState findCatalogState() {
+        Map<String, String> identities = catalog.getIdentities();
+        return sequencer.getState() == StreamState.STREAMING
+                        && ranges.getCount() == 0
+                        && identities.keySet().containsAll(catalog.listNames())
+                ? new RoundTracker.CatalogState(identities, decodeKeys(findReferenceKeys()))
+                : null;
+    }
+
+    private Map<String, Bytes> findReferenceKeys() {
         Map<String, Bytes> indexKeys = new TreeMap<>();
         for (String collection : listCollections()) {
             Bytes indexKey = getReferenceKey(collection).findIndexKey();
@@ -213,18 +247,16 @@ final class AnswerGate {
                 indexKeys.put(collection, indexKey);
             }
         }
-        if (checkedKeys.maxCounter != Long.MAX_VALUE || !checkedKeys.indexKeys.equals(indexKeys)) {
-            expireCheckedKeys();
-            checkedKeys = new CheckedKeys(indexKeys);
-        }
-        isAdvanceCheckDue = false;
-        check = new Check(++lastCheckId, lastSentinel, sequencer.getHighestCounter(), checkedKeys);
-        effects.checkCatalog(lastCheckId, new TreeMap<>(Maps.transformValues(indexKeys, IndexKeys::decodeDocumentKey)));
+        return indexKeys;
+    }
+
+    private static Map<String, DocumentKey> decodeKeys(Map<String, Bytes> indexKeys) {
+        return new TreeMap<>(Maps.transformValues(indexKeys, IndexKeys::decodeDocumentKey));
     }
 
     /** Returns whether the caller must poll, because the listing differs from the recorded identities. */
     boolean completeCheck(long checkId, CatalogCheck reply, long nowNanos) {
-        Check current = check;
+        PendingCheck current = check;
         if (current == null || current.id != checkId) {
             return false;
         }
@@ -233,13 +265,14 @@ final class AnswerGate {
             check = null;
             return false;
         }
-        current.hasReply = true;
-        current.replyNanos = nowNanos;
-        current.readCounter = reply.collectionsWithoutKey().isEmpty() ? readCheckpointCounter(sentinel) : 0;
+        current.recordReply(readCheckpointCounter(sentinel), reply.collectionsWithoutKey(), nowNanos);
+        if (current.hasReadCounter(lastSentinelCounter)) {
+            current.setProvenCounters(provenCounters);
+        }
         current.hasReplacedCollections =
                 !catalog.findReplacedCollections(reply.listing().collections()).isEmpty();
         reply.listing().collections().stream().map(CollectionInfo::name).forEach(current.unscannedCollections::add);
-        current.missingKeys.keySet().retainAll(reply.collectionsWithoutKey());
+
         current.barrierIndex = barriers.requestBarrier();
         if (barriers.isOutstanding()) {
             // The requested barrier is issued only after the outstanding one arrives, which adds the cursor's lag
@@ -256,19 +289,27 @@ final class AnswerGate {
         }
     }
 
-    /** Answers the requests of a check that has passed. Returns the collections that it has shown to be truncated. */
+    /** Answers the requests that a round or a check has verified. Returns the collections that a check has shown to be truncated. */
     Set<String> evaluateCheck() {
-        Set<String> truncated = advanceCheck();
-        while (!passedChecks.isEmpty() && isConfirmed(passedChecks.element())) {
-            Check passed = passedChecks.remove();
-            sequencer.answerRequests(
-                    Math.max(passed.checkpointCounter, Math.min(passed.readCounter, passed.keys.maxCounter)));
-            removeExtraBarriers(passed.id);
+        advanceCheck();
+        long verifiedCounter = rounds.getVerifiedCounter();
+        while (!repliedChecks.isEmpty() && isConfirmed(repliedChecks.element())) {
+            PendingCheck confirmed = repliedChecks.remove();
+            removeExtraBarriers(confirmed.id);
+            Set<String> truncated = confirmed.findTruncatedCollections();
+            if (!truncated.isEmpty()) {
+                return truncated;
+            }
+            suspectedKeys = confirmed.getUnseenKeys();
+            if (confirmed.unscannedCollections.isEmpty()) {
+                verifiedCounter = Math.max(verifiedCounter, confirmed.computeVerifiedCounter());
+            }
         }
-        return truncated;
+        sequencer.answerRequests(verifiedCounter);
+        return Set.of();
     }
 
-    private boolean isConfirmed(Check candidate) {
+    private boolean isConfirmed(PendingCheck candidate) {
         return candidate.hasReply && (candidate.id <= confirmedCheckId || barriers.isObserved(candidate.barrierIndex));
     }
 
@@ -283,36 +324,20 @@ final class AnswerGate {
         }
     }
 
-    private boolean hasUncheckedRequests() {
-        return sequencer.hasCoveredRequests(passedChecks.isEmpty() ? 0 : passedChecks.getLast().checkpointCounter);
-    }
-
-    private Set<String> advanceCheck() {
-        Check current = check;
+    /** Ends the current check's waits for a poll and for scans. A check that has missed a key waits for no scan after its barrier. */
+    private void advanceCheck() {
+        PendingCheck current = check;
         if (current == null || !current.hasReply || needsPoll(current)) {
-            return Set.of();
+            return;
         }
         current.unscannedCollections.retainAll(ranges.listCollections());
-        if (current.missingKeys.isEmpty()) {
-            suspectedKeys.clear();
-            if (current.unscannedCollections.isEmpty()) {
-                check = null;
-                passedChecks.add(current);
-            } else if (!sequencer.hasCoveredRequests(0)) {
-                // No request waits, so the scan must neither become urgent nor be reported as a stall.
-                check = null;
-            }
-            return Set.of();
+        // If no request waits, the scan must neither become urgent nor be reported as a stall.
+        if (current.unscannedCollections.isEmpty()
+                || !sequencer.hasCoveredRequests(0)
+                || (!current.getUnseenKeys().isEmpty() && isConfirmed(current))) {
+            check = null;
+            repliedChecks.add(current);
         }
-        if (!barriers.isObserved(current.barrierIndex)) {
-            return Set.of();
-        }
-        check = null;
-        Set<String> truncated = Maps.difference(suspectedKeys, current.missingKeys)
-                .entriesInCommon()
-                .keySet();
-        suspectedKeys = current.missingKeys;
-        return truncated;
     }
 
     /** Returns whether answers wait for the scan of a collection. */
@@ -328,7 +353,7 @@ final class AnswerGate {
     /** Reports a scan for which answers have waited for {@code stallTimeoutNanos}. Unlike {@link #findStall}, it stops no checkpoint. */
     @Nullable
     Reason findScanStall(long nowNanos) {
-        Check current = check;
+        PendingCheck current = check;
         if (current == null || !current.hasReply || nowNanos - current.replyNanos < stallTimeoutNanos) {
             return null;
         }
@@ -345,7 +370,7 @@ final class AnswerGate {
         return Reason.of(ReplicatorError.COLLECTION_SCAN_PENDING, message);
     }
 
-    private boolean needsPoll(Check current) {
+    private boolean needsPoll(PendingCheck current) {
         return current.hasReplacedCollections
                 || !current.unscannedCollections.stream().allMatch(catalog::hasIdentity);
     }

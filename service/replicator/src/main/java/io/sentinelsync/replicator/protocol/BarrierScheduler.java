@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * it serves, so no earlier bump can satisfy them (I1).
  */
 final class BarrierScheduler {
-    private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
+    static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
 
     private final StreamId streamId;
     private final RandomGenerator random;
@@ -72,6 +72,10 @@ final class BarrierScheduler {
         var barrier = new Stamp.Barrier(streamId, random.nextLong());
         effects.requestBarrier(barrier.nonce());
         return barrier;
+    }
+
+    long createNonce() {
+        return random.nextLong();
     }
 
     boolean isCarriedBy(ParsedSentinel sentinel) {

@@ -26,8 +26,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,12 @@ final class Sequencer {
 
     /** The requests that a checkpoint covers, in ascending order, until {@link #answerRequests}. */
     private final Deque<ObservedRequest> coveredRequests = new ArrayDeque<>();
+
+    /** The checkpoint IDs of the bumps whose own requests need no check, until those are answered. */
+    private final NavigableSet<Long> verifiedIds = new TreeSet<>();
+
+    /** The checkpoint ID of the last covered request that needs a check. */
+    private long lastUnverifiedId;
 
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
     private List<Operation> operations = new ArrayList<>();
@@ -171,7 +179,9 @@ final class Sequencer {
         state = StreamState.STREAMING;
         hasDataToPublish = lastOpId > loggedCheckpointId;
         while (!unansweredRequests.isEmpty() && unansweredRequests.element().checkpointId() <= checkpointId) {
-            coveredRequests.add(unansweredRequests.remove());
+            ObservedRequest request = unansweredRequests.remove();
+            coveredRequests.add(request);
+            lastUnverifiedId = verifiedIds.contains(request.checkpointId()) ? lastUnverifiedId : request.checkpointId();
         }
         answerRequests(checkedCounter);
     }
@@ -183,18 +193,39 @@ final class Sequencer {
     void answerRequests(long checkpointCounter) {
         checkedCounter = Math.max(checkedCounter, checkpointCounter);
         long lastId = CheckpointIds.fromCounter(checkpointCounter);
-        while (!coveredRequests.isEmpty() && coveredRequests.element().checkpointId() <= lastId) {
+        while (!coveredRequests.isEmpty()
+                && (coveredRequests.element().checkpointId() <= lastId
+                        || verifiedIds.contains(coveredRequests.element().checkpointId()))) {
             answerListener.accept(coveredRequests.element());
             answeredRequests.add(coveredRequests.remove());
             pendingBytes += 24;
         }
+        ObservedRequest oldest = coveredRequests.isEmpty() ? unansweredRequests.peek() : coveredRequests.peek();
+        verifiedIds
+                .headSet(oldest == null ? Long.MAX_VALUE : oldest.checkpointId())
+                .clear();
+    }
+
+    /** Returns whether the sentinel event that was just observed has requests for this stream. */
+    boolean hasOwnRequests() {
+        return !unansweredRequests.isEmpty()
+                && unansweredRequests.getLast().checkpointId() == CheckpointIds.fromCounter(highestCounter);
+    }
+
+    /**
+     * Reports that the stream has noticed every change before the requests of the sentinel event that was just observed. Their
+     * answers still wait for those of earlier events, because a gateway takes an answer as proof for all earlier ones.
+     */
+    void verifyOwnRequests() {
+        verifiedIds.add(CheckpointIds.fromCounter(highestCounter));
     }
 
     /** Returns whether a covered request, or a deferred checkpoint, awaits a check that follows {@code checkpointCounter}. */
     boolean hasCoveredRequests(long checkpointCounter) {
         return awaitedCheckCounter > Math.max(checkedCounter, checkpointCounter)
                 || (!coveredRequests.isEmpty()
-                        && coveredRequests.getLast().checkpointId() > CheckpointIds.fromCounter(checkpointCounter));
+                        && lastUnverifiedId >= coveredRequests.element().checkpointId()
+                        && lastUnverifiedId > CheckpointIds.fromCounter(checkpointCounter));
     }
 
     void setAwaitedCheckCounter(long checkpointCounter) {

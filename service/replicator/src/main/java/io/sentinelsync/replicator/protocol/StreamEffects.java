@@ -6,6 +6,8 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.CatalogExpectation;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.ObservedRequest;
 import java.util.Map;
@@ -36,8 +38,17 @@ public interface StreamEffects {
     /** Runs {@code probe} on another thread. Only one is in progress at a time, so it has no ID. */
     void probeKeys(KeyProbe probe);
 
-    /** Lists the stream's collections, and then looks up each collection's key of {@code keys}. */
+    /** Looks up each collection's key of {@code keys}, and then lists the stream's collections. */
     void checkCatalog(long checkId, Map<String, DocumentKey> keys);
+
+    /** Returns the collections that the stream's rules select. */
+    CollectionFilter getCollectionFilter();
+
+    /** Sends the stream's expectation to the sentinel writer. Needs feature level 6. */
+    void registerExpectation(CatalogExpectation expectation);
+
+    /** Requests a bump that carries {@code nonce} and follows a round for the registered expectation. */
+    void requestRound(long nonce);
 
     void readChunk(long scanId, ChunkRequest request);
 

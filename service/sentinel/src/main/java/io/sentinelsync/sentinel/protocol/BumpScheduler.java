@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel.protocol;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.sentinelsync.sentinel.Stamp;
@@ -27,6 +28,7 @@ public final class BumpScheduler {
     private Map<Stamp, Long> pending = new LinkedHashMap<>();
     private Map<Stamp, Long> inFlight = new LinkedHashMap<>();
     private long lastSequence;
+    private long maxRequestSequence = Long.MAX_VALUE;
     private boolean hasLastBumpFailed;
     private OptionalLong lastStartNanos = OptionalLong.empty();
 
@@ -53,9 +55,30 @@ public final class BumpScheduler {
         return pending.size();
     }
 
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** Keeps the checkpoint requests with a higher sequence number out of all bumps, until the next call. */
+    void holdRequestsAfter(long sequence) {
+        maxRequestSequence = sequence;
+    }
+
+    boolean hasHeldRequests() {
+        return maxRequestSequence < lastSequence && pending.entrySet().stream().anyMatch(this::isHeld);
+    }
+
+    Iterable<Stamp.CheckpointRequest> listPendingRequests() {
+        return Iterables.filter(pending.keySet(), Stamp.CheckpointRequest.class);
+    }
+
+    private boolean isHeld(Map.Entry<Stamp, Long> entry) {
+        return entry.getValue() > maxRequestSequence && entry.getKey() instanceof Stamp.CheckpointRequest;
+    }
+
     /** Returns the time until {@link #startBump} can succeed, or empty if it awaits a stamp or the bump in flight. */
     public OptionalLong getDelayNanos(long nowNanos) {
-        if (pending.isEmpty() || !inFlight.isEmpty()) {
+        if (!inFlight.isEmpty() || Iterables.all(pending.entrySet(), this::isHeld)) {
             return OptionalLong.empty();
         }
         long elapsedNanos = lastStartNanos.isPresent() ? nowNanos - lastStartNanos.getAsLong() : minIntervalNanos;
@@ -75,8 +98,10 @@ public final class BumpScheduler {
         Iterator<Map.Entry<Stamp, Long>> entries = pending.entrySet().iterator();
         while (entries.hasNext() && inFlight.size() < maxStampsPerBump) {
             Map.Entry<Stamp, Long> entry = entries.next();
-            inFlight.put(entry.getKey(), entry.getValue());
-            entries.remove();
+            if (!isHeld(entry)) {
+                inFlight.put(entry.getKey(), entry.getValue());
+                entries.remove();
+            }
         }
         return List.copyOf(inFlight.keySet());
     }
@@ -101,7 +126,11 @@ public final class BumpScheduler {
             inFlight.clear();
         }
         pending.forEach(inFlight::putIfAbsent);
-        pending = inFlight;
+        // A barrier in flight can have overtaken a held request.
+        pending = new LinkedHashMap<>();
+        inFlight.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .forEachOrdered(entry -> pending.put(entry.getKey(), entry.getValue()));
         inFlight = new LinkedHashMap<>();
         return isDiscarded;
     }

@@ -83,10 +83,20 @@ public final class WriterRouter {
      * caller must not report the standby's acknowledgement: only an unacknowledged stamp starts heartbeats to the writer.
      */
     public Optional<Submission> selectStandby(Stamp stamp) {
-        return candidates.stream()
-                .filter(node -> unacknowledged.containsKey(stamp) && !node.equals(writer) && !suspects.contains(node))
-                .findFirst()
+        return findStandby()
+                .filter(node -> unacknowledged.containsKey(stamp))
                 .map(node -> new Submission(node, List.of(stamp)));
+    }
+
+    /** Returns the nodes that bump for this node: the writer and the standby. */
+    public List<NodeId> listBumpingNodes() {
+        return findStandby().map(standby -> List.of(writer, standby)).orElse(List.of(writer));
+    }
+
+    private Optional<NodeId> findStandby() {
+        return candidates.stream()
+                .filter(node -> !node.equals(writer) && !suspects.contains(node))
+                .findFirst();
     }
 
     /**

@@ -6,9 +6,11 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
+import io.sentinelsync.source.CatalogExpectation;
 import java.time.Duration;
 import java.util.List;
 
@@ -32,6 +34,13 @@ final class SentinelMethods {
     static final RpcMethod<List<Stamp>, Duration> SUBMIT_OVERDUE = new RpcMethod<>(
             "sentinel.submitOverdue", TrafficClass.CONTROL, SUBMIT.requestCodec(), SUBMIT.responseCodec());
 
+    /** Replaces a stream's expectation for the node's rounds. Needs feature level 6. */
+    static final RpcMethod<Registration, Boolean> REGISTER = new RpcMethod<>(
+            "sentinel.register",
+            TrafficClass.CONTROL,
+            new Codec<>(SentinelMethods::writeRegistration, SentinelMethods::readRegistration),
+            RpcMethod.ACKNOWLEDGEMENT);
+
     /** Returns whether the node can write to the source. */
     static final RpcMethod<Boolean, Boolean> HEARTBEAT = new RpcMethod<>(
             "sentinel.heartbeat", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
@@ -51,5 +60,18 @@ final class SentinelMethods {
         return reader.readBoolean()
                 ? new Barrier(new StreamId(reader.readLong()), reader.readLong())
                 : new CheckpointRequest(reader.readString(), reader.readLong(), reader.readLong());
+    }
+
+    private static void writeRegistration(Registration registration, BinaryWriter writer) {
+        writer.writeByte(FORMAT_VERSION)
+                .writeLong(registration.streamId().value())
+                .writeString(registration.ruleSet());
+        registration.expectation().writeTo(writer);
+    }
+
+    private static Registration readRegistration(BinaryReader reader) {
+        reader.checkVersion("expectation", FORMAT_VERSION);
+        return new Registration(
+                new StreamId(reader.readLong()), reader.readString(), CatalogExpectation.readFrom(reader));
     }
 }

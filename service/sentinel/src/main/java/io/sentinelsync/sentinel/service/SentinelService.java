@@ -23,6 +23,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -117,6 +118,11 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         Rpc rpc = cluster.rpc();
         rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
         rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
+        rpc.register(SentinelMethods.REGISTER, registration -> {
+            writer.registerExpectation(registration);
+            standby.registerExpectation(registration);
+            return CompletableFuture.completedFuture(true);
+        });
         rpc.register(
                 SentinelMethods.HEARTBEAT,
                 request -> CompletableFuture.completedFuture(
@@ -174,6 +180,19 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     public void requestCheckpoint(String ruleSet, long userKey, long nonce) {
         trace.recordEvent(TracePoint.REQUESTED, nonce, userKey);
         addStamp(new Stamp.CheckpointRequest(ruleSet, userKey, nonce));
+    }
+
+    @Override
+    public void registerExpectation(Registration registration) {
+        for (NodeId node : applyToRouter(WriterRouter::listBumpingNodes)) {
+            // The stream repeats its registration when a bump does not list it.
+            Futures.ignoreResult(cluster.callNodeOrSelf(node, SentinelMethods.REGISTER, registration, SUBMIT_TIMEOUT));
+        }
+    }
+
+    @Override
+    public void requestRound(StreamId streamId, long nonce) {
+        addStamp(Stamp.CheckpointRequest.createRoundRequest(streamId, nonce));
     }
 
     @Override
@@ -321,7 +340,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private SentinelWriter startWriter(SentinelUpdater ownUpdater, BumpScheduler scheduler) {
-        return new SentinelWriter(ownUpdater, scheduler, events, meters, trace);
+        return new SentinelWriter(ownUpdater, store, scheduler, events, meters, trace);
     }
 
     /** A refusal makes the sender select another writer at once. */

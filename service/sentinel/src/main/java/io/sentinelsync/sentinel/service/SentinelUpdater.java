@@ -22,6 +22,7 @@ import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.Step;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.UpdateEpoch;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.WriteSentinel;
+import io.sentinelsync.source.Round;
 import io.sentinelsync.source.SentinelStore;
 import java.time.InstantSource;
 import java.util.List;
@@ -74,13 +75,18 @@ final class SentinelUpdater {
 
     /** Returns true if the source acknowledged a bump with {@code stamps}, or false after one step of a repair. Throws while the guard refuses the source. */
     boolean writeBump(List<Stamp> requested) throws InterruptedException, ExecutionException {
+        return writeBump(requested, null);
+    }
+
+    /** Like {@link #writeBump(List)}, with the result of a {@code round} that started after all checkpoint requests had arrived. */
+    boolean writeBump(List<Stamp> requested, @Nullable Round round) throws InterruptedException, ExecutionException {
         List<Stamp> stamps = selectAllowedStamps(requested);
         long generation = store.getConnectionGeneration();
         long previousCounter = lastAcknowledgedCounter;
         long previousOffset = offset;
         long previousReachedCounter = reachedCounter;
         try {
-            return writeStamps(stamps);
+            return writeStamps(stamps, round);
         } finally {
             // An unverified connection can lead to a copy, whose counters would make the original count as restored.
             if (guard.needsVerification() || generation != store.getConnectionGeneration()) {
@@ -94,7 +100,8 @@ final class SentinelUpdater {
         }
     }
 
-    private boolean writeStamps(List<Stamp> stamps) throws InterruptedException, ExecutionException {
+    private boolean writeStamps(List<Stamp> stamps, @Nullable Round round)
+            throws InterruptedException, ExecutionException {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
         if (!epoch.installed()) {
             runRepairStep();
@@ -121,8 +128,10 @@ final class SentinelUpdater {
                 () -> !guard.needsVerification() || stamps.stream().allMatch(Stamp::isReaderBarrier);
         OptionalLong counter = bumpAboveFences(epoch, minCounter, fields, acceptsConnection);
         if (counter.isEmpty()) {
-            counter =
-                    store.bumpSentinel(epoch.epoch(), minCounter, epoch.ceiling() - offset, fields, acceptsConnection);
+            long ceiling = epoch.ceiling() - offset;
+            counter = round == null
+                    ? store.bumpSentinel(epoch.epoch(), minCounter, ceiling, fields, acceptsConnection)
+                    : store.bumpAfterRound(round, epoch.epoch(), minCounter, ceiling, fields, acceptsConnection);
         }
         if (counter.isEmpty()) {
             handleMismatch(epoch, minCounter);

@@ -9,13 +9,20 @@ import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
+import io.sentinelsync.sentinel.protocol.RoundScheduler;
+import io.sentinelsync.sentinel.protocol.RoundScheduler.Bump;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
+import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the stamps that this node receives into bumps, on its own thread, and retries until the source acknowledges
@@ -40,10 +48,15 @@ final class SentinelWriter implements AutoCloseable {
 
     private record Waiter(long sequence, long submittedNanos, CompletableFuture<Duration> acknowledgement) {}
 
+    /** {@code startNanos} is when the bump's stamps were taken, which its round follows. */
+    private record DueBump(Bump bump, long startNanos) {}
+
     private final SentinelUpdater updater;
+    private final SentinelStore store;
     private final EventLog eventLog;
     private final TraceLog trace;
     private final Timer waitTimer;
+    private final Timer roundTimer;
     private final Timer writeTimer;
     private final Counter bumpCounter;
     private final Counter stampCounter;
@@ -52,10 +65,16 @@ final class SentinelWriter implements AutoCloseable {
     private final Thread thread = new Thread(this::runLoop, "sentinel-writer");
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final Condition stampAdded = lock.newCondition();
+    private final Condition bumpDue = lock.newCondition();
 
     @GuardedBy("lock")
     private final BumpScheduler scheduler;
+
+    @GuardedBy("lock")
+    private final RoundScheduler rounds;
+
+    @GuardedBy("lock")
+    private long lastRoundStartNanos;
 
     @GuardedBy("lock")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -67,12 +86,20 @@ final class SentinelWriter implements AutoCloseable {
     private long lastBumpEndNanos = System.nanoTime();
 
     SentinelWriter(
-            SentinelUpdater updater, BumpScheduler scheduler, EventLog eventLog, MeterRegistry meters, TraceLog trace) {
+            SentinelUpdater updater,
+            SentinelStore store,
+            BumpScheduler scheduler,
+            EventLog eventLog,
+            MeterRegistry meters,
+            TraceLog trace) {
         this.trace = trace;
         this.updater = updater;
         this.eventLog = eventLog;
+        this.store = store;
         this.scheduler = scheduler;
+        rounds = new RoundScheduler(scheduler);
         waitTimer = ConfirmationStage.BUMP_WAIT.registerTimer(meters);
+        roundTimer = ConfirmationStage.ROUND.registerTimer(meters);
         writeTimer = ConfirmationStage.SOURCE_WRITE.registerTimer(meters);
         bumpCounter = meters.counter("sentinelsync.sentinel.bumps");
         stampCounter = meters.counter("sentinelsync.sentinel.stamps");
@@ -83,22 +110,40 @@ final class SentinelWriter implements AutoCloseable {
 
     /** Completes when the source has acknowledged bumps that started after this call and carry all {@code stamps}. */
     CompletableFuture<Duration> submitStamps(List<Stamp> stamps) {
+        CompletableFuture<Duration> acknowledgement = addStamps(stamps);
+        startRoundIfDue();
+        return acknowledgement;
+    }
+
+    void registerExpectation(Registration registration) {
+        lock.lock();
+        try {
+            rounds.registerExpectation(registration, System.nanoTime());
+        } finally {
+            lock.unlock();
+        }
+        startRoundIfDue();
+    }
+
+    private CompletableFuture<Duration> addStamps(List<Stamp> stamps) {
         lock.lock();
         try {
             if (closed || Math.max(waiters.size(), scheduler.getPendingCount()) >= MAX_QUEUE_LENGTH) {
                 return CompletableFuture.failedFuture(createUnavailableError());
             }
-            if (scheduler.getPendingCount() == 0) {
-                stampAdded.signal();
-            }
+            long nowNanos = System.nanoTime();
+            boolean wasIdle = scheduler.getDelayNanos(nowNanos).isEmpty();
             long sequence = 0;
             for (Stamp stamp : stamps) {
                 sequence = scheduler.addStamp(stamp);
-                if (stamp instanceof Stamp.CheckpointRequest request) {
+                if (stamp instanceof Stamp.CheckpointRequest request && !request.isRoundRequest()) {
                     trace.recordEvent(TracePoint.STAMP_RECEIVED, request.nonce(), 0);
                 }
             }
-            var waiter = new Waiter(sequence, System.nanoTime(), new CompletableFuture<>());
+            if (wasIdle && scheduler.getDelayNanos(nowNanos).isPresent()) {
+                bumpDue.signal();
+            }
+            var waiter = new Waiter(sequence, nowNanos, new CompletableFuture<>());
             waiters.add(waiter);
             return waiter.acknowledgement();
         } finally {
@@ -126,7 +171,9 @@ final class SentinelWriter implements AutoCloseable {
         try {
             boolean previousSucceeded = true;
             while (!closed) {
-                boolean succeeded = attemptBump(awaitBump());
+                DueBump due = awaitBump();
+                startRoundIfDue();
+                boolean succeeded = attemptBump(due.bump(), due.startNanos());
                 if (!succeeded && !previousSucceeded) {
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 }
@@ -137,34 +184,61 @@ final class SentinelWriter implements AutoCloseable {
         }
     }
 
-    private List<Stamp> awaitBump() throws InterruptedException {
+    private void startRoundIfDue() {
+        RoundRequest request;
+        long startNanos = System.nanoTime();
+        lock.lock();
+        try {
+            request = rounds.startRound(startNanos);
+        } finally {
+            lock.unlock();
+        }
+        if (request != null) {
+            Futures.onCompletion(
+                    Futures.composeAsync(() -> store.startRound(request), Runnable::run),
+                    (round, failure) -> finishRound(round, startNanos));
+        }
+    }
+
+    private void finishRound(@Nullable Round round, long startNanos) {
+        lock.lock();
+        try {
+            rounds.finishRound(round);
+            lastRoundStartNanos = startNanos;
+            bumpDue.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private DueBump awaitBump() throws InterruptedException {
         lock.lock();
         try {
             while (true) {
                 long nowNanos = System.nanoTime();
-                List<Stamp> stamps = scheduler.startBump(nowNanos);
-                if (!stamps.isEmpty()) {
-                    return stamps;
+                Bump bump = rounds.startBump(nowNanos);
+                if (bump != null) {
+                    return new DueBump(bump, bump.round() == null ? nowNanos : lastRoundStartNanos);
                 }
-                stampAdded.awaitNanos(scheduler.getDelayNanos(nowNanos).orElse(Long.MAX_VALUE));
+                bumpDue.awaitNanos(scheduler.getDelayNanos(nowNanos).orElse(Long.MAX_VALUE));
             }
         } finally {
             lock.unlock();
         }
     }
 
-    private boolean attemptBump(List<Stamp> stamps) throws InterruptedException {
-        long startNanos = System.nanoTime();
+    private boolean attemptBump(Bump bump, long startNanos) throws InterruptedException {
+        long writeStartNanos = System.nanoTime();
         boolean acknowledged = false;
         try {
-            acknowledged = updater.writeBump(stamps);
+            acknowledged = updater.writeBump(bump.stamps(), bump.round());
         } catch (ExecutionException | RuntimeException e) {
             recordFailure(ServiceException.from(e));
         }
         long endNanos = System.nanoTime();
         for (Waiter waiter : finishBump(acknowledged)) {
             if (acknowledged) {
-                waitTimer.record(startNanos - waiter.submittedNanos(), NANOSECONDS);
+                waitTimer.record(Math.max(0, startNanos - waiter.submittedNanos()), NANOSECONDS);
                 waiter.acknowledgement().complete(Duration.ofNanos(endNanos - waiter.submittedNanos()));
             } else {
                 waiter.acknowledgement()
@@ -175,11 +249,15 @@ final class SentinelWriter implements AutoCloseable {
         }
         if (acknowledged) {
             consecutiveFailures.set(0);
-            writeTimer.record(endNanos - startNanos, NANOSECONDS);
+            if (bump.round() != null) {
+                roundTimer.record(writeStartNanos - startNanos, NANOSECONDS);
+            }
+            writeTimer.record(endNanos - writeStartNanos, NANOSECONDS);
             bumpCounter.increment();
-            stampCounter.increment(stamps.size());
+            stampCounter.increment(bump.stamps().size());
             long checkpointId = updater.getLastAcknowledgedCheckpointId();
             trace.recordEvent(TracePoint.BUMP_STARTED, checkpointId, lastBumpEndNanos, startNanos);
+            trace.recordEvent(TracePoint.ROUND_ENDED, checkpointId, 0, writeStartNanos);
             trace.recordEvent(TracePoint.BUMP_WRITTEN, checkpointId, 0, endNanos);
         }
         lastBumpEndNanos = endNanos;

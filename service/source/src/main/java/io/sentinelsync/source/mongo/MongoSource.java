@@ -304,7 +304,9 @@ public final class MongoSource implements Source {
     @Override
     public CompletableFuture<Round> startRound(RoundRequest request) {
         ServerAddress server = sentinel.getLastServer();
-        return server == null ? Source.super.startRound(request) : checker.startRound(request, server);
+        return server == null || clients.findLastDialect() == SourceDialect.MONGODB
+                ? Source.super.startRound(request)
+                : checker.startRound(request, server);
     }
 
     @Override

@@ -154,6 +154,12 @@ final class SourceClients implements AutoCloseable {
         return detected;
     }
 
+    /** Does not block. */
+    @Nullable
+    SourceDialect findLastDialect() {
+        return dialect;
+    }
+
     SourceDialect getDialect(PinnedSession session) {
         SourceDialect known = dialect;
         return known != null ? known : detectDialect(session);

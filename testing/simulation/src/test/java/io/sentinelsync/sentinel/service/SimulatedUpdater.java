@@ -7,6 +7,7 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
+import io.sentinelsync.source.Round;
 import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -26,9 +27,9 @@ public final class SimulatedUpdater {
     }
 
     /** Blocks. See {@link SentinelUpdater#writeBump}. */
-    public boolean writeBump(List<Stamp> stamps) {
+    public boolean writeBump(List<Stamp> stamps, Round round) {
         try {
-            return updater.writeBump(stamps);
+            return updater.writeBump(stamps, round);
         } catch (ExecutionException e) {
             throw ServiceException.from(e);
         } catch (InterruptedException e) {

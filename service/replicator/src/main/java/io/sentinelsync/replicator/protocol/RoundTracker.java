@@ -1,0 +1,171 @@
+package io.sentinelsync.replicator.protocol;
+
+import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CatalogExpectation;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RoundResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream's side of the sentinel writer's rounds (I13). It registers the stream's expectation, and verifies a bump's own
+ * checkpoint requests if that bump lists the expectation that the stream has <em>at that event</em>.
+ *
+ * <p>Those requests arrived before the round. If an earlier truncation had left keys in the index, the {@link ReferenceKey} would
+ * be one of them. The round can find it only if it was inserted again, and that insert precedes the bump and starts a rescan.
+ * A drop or rename shows in the round's listing. The round proves nothing for the requests of other bumps, because another
+ * writer's bump can lie between the round and its own bump.
+ *
+ * <p>If a bump does not list the expectation, the stream registers it again and asks for a further round. That round follows
+ * all requests that the stream has received, and its bump is their barrier. If it fails too, {@link AnswerGate} reads the source itself.
+ */
+final class RoundTracker {
+    /** Bounds the registrations of a stream whose reference keys change all the time. */
+    private static final long UPDATE_INTERVAL_NANOS = StreamProtocol.TIMER_PERIOD.toNanos();
+
+    /** Only a stream whose bumps arrive later than this many others has more outstanding rounds. */
+    private static final int MAX_PENDING_ROUND_COUNT = 1024;
+
+    /** The identities and the reference keys, by collection, of a stream that has scanned all its collections. */
+    record CatalogState(Map<String, String> identities, Map<String, DocumentKey> keys) {}
+
+    /** A round that was requested for the expectation with {@code hash}, after the sentinel event with {@code counter}. */
+    private record PendingRound(long nonce, long hash, long counter, long sentNanos) {}
+
+    private final Sequencer sequencer;
+    private final Supplier<@Nullable CatalogState> catalogState;
+    private final BarrierScheduler barriers;
+    private final StreamEffects effects;
+    private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
+
+    private @Nullable CatalogExpectation expectation;
+    private @Nullable CatalogExpectation registered;
+    private long registeredNanos;
+    private long updatedNanos;
+
+    /** The requests through this counter had a round that failed or is overdue. */
+    private long failedCounter;
+
+    private long requestedCounter;
+    private long verifiedCounter;
+
+    RoundTracker(
+            Sequencer sequencer,
+            Supplier<@Nullable CatalogState> catalogState,
+            BarrierScheduler barriers,
+            StreamEffects effects) {
+        this.sequencer = sequencer;
+        this.catalogState = catalogState;
+        this.barriers = barriers;
+        this.effects = effects;
+    }
+
+    /** Reports the sentinel event that the sequencer has just applied. Returns whether its round found a replaced collection. */
+    boolean observeSentinel(SentinelDocument sentinel) {
+        RoundResult result = sentinel.round();
+        if (!pendingRounds.isEmpty()) {
+            sentinel.requests().stream()
+                    .filter(Stamp.CheckpointRequest::isRoundRequest)
+                    .forEach(request -> completeRound(request.nonce(), result));
+        }
+        if (result.replacedHashes().isEmpty() && (result.heldHashes().isEmpty() || !sequencer.hasOwnRequests())) {
+            return false;
+        }
+        CatalogExpectation current = findExpectation();
+        if (current != null && result.heldHashes().contains(current.getHash())) {
+            sequencer.verifyOwnRequests();
+        }
+        return current != null && result.replacedHashes().contains(current.getHash());
+    }
+
+    /** Returns the counter of a sentinel event that a successful round has followed, or 0. */
+    long getVerifiedCounter() {
+        return verifiedCounter;
+    }
+
+    /** Registers an expectation that has changed, or that the writer would soon discard. */
+    void updateRegistration(long nowNanos) {
+        if (registered != null && nowNanos - updatedNanos < UPDATE_INTERVAL_NANOS) {
+            return;
+        }
+        updatedNanos = nowNanos;
+        CatalogExpectation current = findExpectation();
+        if (current != null
+                && (!current.equals(registered)
+                        || nowNanos - registeredNanos >= Registration.REFRESH_INTERVAL.toNanos())) {
+            registerExpectation(current, nowNanos);
+        }
+    }
+
+    /** Asks for a round for the covered requests after {@code checkedCounter}. Returns false if they need a catalog check instead. */
+    boolean requestRound(long checkedCounter, long nowNanos) {
+        for (PendingRound round : pendingRounds) {
+            // A stamp can be lost. An overdue round that does arrive still serves its requests.
+            if (nowNanos - round.sentNanos() >= BarrierScheduler.RESEND_NANOS) {
+                failedCounter = Math.max(failedCounter, round.counter());
+            }
+        }
+        if (failedCounter > Math.max(checkedCounter, verifiedCounter)) {
+            return false;
+        }
+        if (!sequencer.hasCoveredRequests(Math.max(checkedCounter, requestedCounter))) {
+            return pendingRounds.stream().anyMatch(round -> round.counter() == requestedCounter);
+        }
+        CatalogExpectation current = findExpectation();
+        if (current == null) {
+            return false;
+        }
+        if (pendingRounds.size() == MAX_PENDING_ROUND_COUNT) {
+            pendingRounds.remove();
+        }
+        requestedCounter = sequencer.getHighestCounter();
+        pendingRounds.add(new PendingRound(barriers.createNonce(), current.getHash(), requestedCounter, nowNanos));
+        // The writer can have changed or restarted since the last registration.
+        registerExpectation(current, nowNanos);
+        effects.requestRound(pendingRounds.getLast().nonce());
+        return true;
+    }
+
+    /** Discards the outstanding rounds, whose requests a snapshot has discarded too. */
+    void discardRounds() {
+        pendingRounds.clear();
+    }
+
+    private void completeRound(long nonce, RoundResult result) {
+        for (PendingRound round : pendingRounds) {
+            if (round.nonce() == nonce) {
+                if (result.heldHashes().contains(round.hash())) {
+                    verifiedCounter = Math.max(verifiedCounter, round.counter());
+                } else {
+                    failedCounter = Math.max(failedCounter, round.counter());
+                }
+            }
+        }
+        pendingRounds.removeIf(round -> round.nonce() == nonce || round.counter() <= verifiedCounter);
+    }
+
+    private void registerExpectation(CatalogExpectation current, long nowNanos) {
+        registered = current;
+        registeredNanos = nowNanos;
+        effects.registerExpectation(current);
+    }
+
+    /** Returns null while no round can vouch for the stream. Equal states yield the same object. */
+    private @Nullable CatalogExpectation findExpectation() {
+        CatalogState state = effects.hasFeatureLevel6() ? catalogState.get() : null;
+        if (state == null) {
+            return null;
+        }
+        if (expectation == null
+                || !expectation.getIdentities().equals(state.identities())
+                || !expectation.getKeys().equals(state.keys())) {
+            expectation = new CatalogExpectation(effects.getCollectionFilter(), state.identities(), state.keys());
+        }
+        return expectation;
+    }
+}

@@ -1,0 +1,123 @@
+package io.sentinelsync.sentinel.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
+import io.sentinelsync.sentinel.protocol.RoundScheduler.Bump;
+import io.sentinelsync.source.CatalogExpectation;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
+import io.sentinelsync.source.RoundResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RoundSchedulerTest {
+    private static final Registration ORDERS = createRegistration(1, "orders");
+    private static final Registration PARTS = createRegistration(3, "parts");
+    private static final Stamp FIRST = new CheckpointRequest("orders", 1, 1);
+    private static final Stamp SECOND = new CheckpointRequest("orders", 1, 2);
+    private static final Stamp BARRIER = new Stamp.Barrier(ORDERS.streamId(), 3);
+    private static final Round FIRST_ROUND = new Round(new RoundResult(Set.of(1L), Set.of()), "connection");
+    private static final Round SECOND_ROUND = new Round(new RoundResult(Set.of(2L), Set.of()), "connection");
+
+    private final BumpScheduler bumps = new BumpScheduler(Duration.ZERO, 10);
+    private final RoundScheduler rounds = new RoundScheduler(bumps);
+
+    @Test
+    void delaysNoRequestUntilStreamRegisters() {
+        bumps.addStamp(FIRST);
+
+        assertThat(rounds.startRound(0)).isNull();
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), null));
+    }
+
+    @Test
+    void keepsRequestThatArrivesDuringRoundOutOfItsBump() {
+        startRoundFor(FIRST);
+        bumps.addStamp(SECOND);
+        assertThat(rounds.startBump(0)).isNull();
+
+        rounds.finishRound(FIRST_ROUND);
+
+        assertThat(rounds.startRound(0)).isNull();
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), FIRST_ROUND));
+        assertThat(rounds.startRound(0)).as("the round beside the bump").isNotNull();
+        rounds.finishRound(SECOND_ROUND);
+        assertThat(bumps.completeBump()).isEqualTo(1);
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND));
+    }
+
+    @Test
+    void sendsBarrierDuringRoundAndAcknowledgesStampsInOrder() {
+        startRoundFor(FIRST);
+        bumps.addStamp(BARRIER);
+
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), null));
+        bumps.failBump();
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), null));
+
+        assertThat(bumps.completeBump()).as("the last written sequence number").isZero();
+    }
+
+    @Test
+    void runsNoRoundForBarriers() {
+        rounds.registerExpectation(ORDERS, 0);
+        bumps.addStamp(BARRIER);
+
+        assertThat(rounds.startRound(0)).isNull();
+    }
+
+    @Test
+    void releasesLaterRequestsWhileNoBumpIsAcknowledged() {
+        startRoundFor(FIRST);
+        rounds.finishRound(FIRST_ROUND);
+        assertThat(rounds.startBump(0)).isNotNull();
+        bumps.addStamp(SECOND);
+        bumps.failBump();
+
+        assertThat(rounds.startRound(0)).isNotNull();
+        rounds.finishRound(null);
+
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), null));
+    }
+
+    @Test
+    void readsKeysOnlyOfStreamsThatRequestsWaitFor() {
+        rounds.registerExpectation(PARTS, 0);
+
+        assertThat(startRoundFor(CheckpointRequest.createRoundRequest(PARTS.streamId(), 1)))
+                .isEqualTo(new RoundRequest(List.of(PARTS.expectation()), List.of(ORDERS.expectation())));
+    }
+
+    @Test
+    void discardsRegistrationThatIsNotRepeated() {
+        long laterNanos = Registration.REFRESH_INTERVAL.multipliedBy(4).toNanos();
+        rounds.registerExpectation(PARTS, 0);
+        rounds.registerExpectation(ORDERS, laterNanos);
+        bumps.addStamp(FIRST);
+
+        assertThat(rounds.startRound(laterNanos)).isEqualTo(new RoundRequest(List.of(ORDERS.expectation()), List.of()));
+    }
+
+    private RoundRequest startRoundFor(Stamp request) {
+        rounds.registerExpectation(ORDERS, 0);
+        bumps.addStamp(request);
+        RoundRequest round = rounds.startRound(0);
+        assertThat(round).isNotNull();
+        return round;
+    }
+
+    private static Registration createRegistration(long streamId, String name) {
+        return new Registration(
+                new StreamId(streamId),
+                name,
+                new CatalogExpectation(CollectionFilter.of(List.of(name), List.of()), Map.of(), Map.of()));
+    }
+}

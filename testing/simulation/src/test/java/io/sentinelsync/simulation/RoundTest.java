@@ -1,0 +1,192 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interleavings of changes without events with the rounds before bumps (I13). The checker rejects every early answer. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("listSeeds")
+class RoundTest extends ScenarioTestBase {
+    private static final String PARTS = "parts";
+
+    private static final Runnable FAIL_READ = () -> {
+        throw new SourceException(SourceError.SOURCE_TIMEOUT, "The read has timed out.");
+    };
+
+    private final ModelSentinelStore writerStore = simulation.writers.get(0).store;
+    private final ModelRounds rounds = writerStore.rounds;
+
+    RoundTest(long seed) {
+        super(seed);
+    }
+
+    /** Probes fail, so that only rounds and checks can detect a truncation. No message misses a round's deadline. */
+    @BeforeEach
+    void createParts() {
+        putDocuments(PARTS, 0, 10);
+        assertConvergesWithoutResnapshot();
+        source.beforeProbe = FAIL_READ;
+        loop.maxMessageMillis = 4;
+        loop.runFor(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void answersAllStreamsAfterOneRoundAndOneBump() {
+        ModelStream second = simulation.addStream(FIRST_OWNER);
+        assertConvergesWithoutResnapshot();
+        int checkCount = countChecks();
+        int roundCount = rounds.roundCount;
+
+        long nonce = stream.requestCheckpoint();
+        second.checker.recordRequest(nonce);
+        simulation.dropsStamps = true;
+
+        assertThat(loop.runUntil(
+                        () -> stream.checker.isAnswered(nonce) && second.checker.isAnswered(nonce),
+                        Duration.ofSeconds(1)))
+                .isTrue();
+        assertThat(rounds.roundCount).isEqualTo(roundCount + 1);
+        assertThat(countChecks()).isEqualTo(checkCount);
+    }
+
+    @Test
+    void runsNoRoundWithoutRequests() {
+        int roundCount = rounds.roundCount;
+
+        putDocuments(PARTS, 0, 20);
+        loop.runFor(Duration.ofSeconds(30));
+
+        assertThat(stream.checker.hasConverged()).isTrue();
+        assertThat(rounds.roundCount).isEqualTo(roundCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsNoRoundOnMongoDbOrBelowLevel6(boolean isMongoDb) {
+        var other = new Simulation(loop.getRandom().nextLong(), Defect.NONE);
+        other.source.hasSilentChanges = !isMongoDb;
+        other.hasFeatureLevel6 = isMongoDb;
+        other.source.putDocument(PARTS, 0, FIRST_OWNER, false);
+        other.addStream(FIRST_OWNER);
+
+        other.awaitConvergence();
+        other.loop.runFor(Duration.ofSeconds(2));
+        other.awaitConvergence();
+
+        assertThat(other.writers.get(0).store.rounds.roundCount).isZero();
+    }
+
+    @Test
+    void sharesFurtherRoundAfterDeleteOfReferenceKey() {
+        int checkCount = countChecks();
+        IntStream.range(0, 10).forEach(id -> source.deleteDocument(PARTS, id));
+
+        assertAnswerEqualsSource();
+
+        assertThat(countChecks()).isEqualTo(checkCount);
+    }
+
+    @Test
+    void answersNoRequestOfStandbyWithEarlierRoundOfSlowBump() {
+        List<Runnable> slowBumps = new ArrayList<>();
+        writerStore.checkedBumpSender = slowBumps::add;
+        stream.requestCheckpoint();
+        simulation.runUntil(() -> !slowBumps.isEmpty());
+        writerStore.checkedBumpSender = loop::sendMessage;
+
+        // Only the slow bump's round has succeeded, and it precedes the truncation.
+        source.beforeCheck = FAIL_READ;
+        simulation.truncateCollection(PARTS);
+        simulation.dropsStamps = true;
+        long nonce = stream.requestCheckpoint();
+        simulation.dropsStamps = false;
+        var request = new Stamp.CheckpointRequest(Simulation.RULE_SET, 1, nonce);
+        simulation.writers.get(1).submitStamp(request);
+        simulation.runUntil(() -> readSentinel().requests().contains(request));
+        slowBumps.get(0).run();
+        assertThat(readSentinel().round().heldHashes()).isNotEmpty();
+        loop.runFor(Duration.ofSeconds(1));
+
+        assertThat(stream.checker.isAnswered(nonce)).isFalse();
+        source.beforeCheck = () -> {};
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void answersAfterInsertIntoEmptyCollectionAndOutThatPrecedeRegistration() {
+        IntStream.range(0, 10).forEach(id -> source.deleteDocument(PARTS, id));
+        assertConvergesWithoutResnapshot();
+        source.holdsCursors = true;
+        putDocuments(PARTS, 0, 10);
+        simulation.truncateCollection(PARTS);
+        rounds.afterRound = () -> source.holdsCursors = false;
+
+        assertAnswerEqualsSource();
+    }
+
+    /** The round's first read is the key query, and its second the listing. The renamed collection has the reference key. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void answersAfterOutAndRenameBeforeRead(int readNumber) {
+        source.beforePoll = FAIL_READ;
+        loop.scheduleTask(Duration.ofMillis(500), () -> source.beforePoll = () -> {});
+        simulation.truncateCollection(PARTS);
+        var readCount = new AtomicInteger();
+        source.beforeCheck = () -> {
+            if (readCount.incrementAndGet() == readNumber) {
+                simulation.moveCollectionSilently(PARTS, null);
+                source.renameIntoRules(PARTS, FIRST_OWNER);
+                putDocuments(PARTS, 0, 1);
+            }
+        };
+
+        assertAnswerEqualsSource();
+    }
+
+    @Test
+    void answersAfterOutIfRestoreUndoesInsertThatRoundHasRead() {
+        simulation.truncateCollection(PARTS);
+        ModelSource.Commit backup = source.getLastCommit();
+        source.holdsCursors = true;
+        source.beforeCheck = () -> {
+            source.beforeCheck = () -> {};
+            putDocuments(PARTS, 0, 10);
+        };
+        rounds.afterRound = () -> {
+            rounds.afterRound = () -> {};
+            source.restoreBackup(backup);
+            source.holdsCursors = false;
+        };
+
+        assertAnswerEqualsSource();
+    }
+
+    private SentinelDocument readSentinel() {
+        return (SentinelDocument) SentinelDocument.parse(source.getLastCommit().sentinel);
+    }
+
+    private int countChecks() {
+        return simulation.streams.stream()
+                .mapToInt(each -> each.getLeader().checkCount)
+                .sum();
+    }
+
+    private void putDocuments(String collection, int startId, int endId) {
+        IntStream.range(startId, endId).forEach(id -> source.putDocument(collection, id, FIRST_OWNER, false));
+    }
+}
