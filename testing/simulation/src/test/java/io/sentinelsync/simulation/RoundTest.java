@@ -24,10 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoundTest extends ScenarioTestBase {
     private static final String PARTS = "parts";
 
-    private static final Runnable FAIL_READ = () -> {
-        throw new SourceException(SourceError.SOURCE_TIMEOUT, "The read has timed out.");
-    };
-
     private final ModelSentinelStore writerStore = simulation.writers.get(0).store;
     private final ModelRounds rounds = writerStore.rounds;
 
@@ -40,7 +36,7 @@ class RoundTest extends ScenarioTestBase {
     void createParts() {
         putDocuments(PARTS, 0, 10);
         assertConvergesWithoutResnapshot();
-        source.beforeProbe = FAIL_READ;
+        source.beforeProbe = RoundTest::failRead;
         loop.maxMessageMillis = 4;
         loop.runFor(Duration.ofSeconds(2));
     }
@@ -110,7 +106,7 @@ class RoundTest extends ScenarioTestBase {
         writerStore.checkedBumpSender = loop::sendMessage;
 
         // Only the slow bump's round has succeeded, and it precedes the truncation.
-        source.beforeCheck = FAIL_READ;
+        source.beforeCheck = RoundTest::failRead;
         simulation.truncateCollection(PARTS);
         simulation.dropsStamps = true;
         long nonce = stream.requestCheckpoint();
@@ -143,7 +139,7 @@ class RoundTest extends ScenarioTestBase {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void answersAfterOutAndRenameBeforeRead(int readNumber) {
-        source.beforePoll = FAIL_READ;
+        source.beforePoll = RoundTest::failRead;
         loop.scheduleTask(Duration.ofMillis(500), () -> source.beforePoll = () -> {});
         simulation.truncateCollection(PARTS);
         var readCount = new AtomicInteger();
@@ -188,5 +184,9 @@ class RoundTest extends ScenarioTestBase {
 
     private void putDocuments(String collection, int startId, int endId) {
         IntStream.range(startId, endId).forEach(id -> source.putDocument(collection, id, FIRST_OWNER, false));
+    }
+
+    private static void failRead() {
+        throw new SourceException(SourceError.SOURCE_TIMEOUT, "The read has timed out.");
     }
 }

@@ -5,6 +5,8 @@ import static io.sentinelsync.replicator.ReplicatorError.COLLECTION_REPLACED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +39,13 @@ class ScopedSnapshotTest extends ScenarioTestBase {
         }
         int entryCount = stream.entries.size();
 
+        // A poll that precedes the rename's event would be reported as the cause.
+        source.beforePoll = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The poll has timed out.");
+        };
         source.moveCollection(VANS, PARTS, true);
+        simulation.runUntil(() -> !stream.events.isEmpty());
+        source.beforePoll = () -> {};
 
         assertResnapshotsOnce(CHANGE_STREAM_INVALIDATED);
         assertThat(source.scannedCollections.elementSet()).containsExactly(PARTS);

@@ -180,6 +180,9 @@ class SharedScanTest extends ScenarioTestBase {
                 }
                 if (victim.equals("restartedWorker")) {
                     worker.startWorker();
+                } else if (victim.equals("worker") && worker.equals(simulation.getWorkerOfLeaders())) {
+                    // Only this worker reads the tail of a range, and it cannot stay down while its node runs.
+                    loop.scheduleTask(Duration.ofMinutes(1), worker::startWorker);
                 }
             };
         }

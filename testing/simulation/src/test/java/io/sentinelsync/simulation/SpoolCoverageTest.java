@@ -33,6 +33,15 @@ class SpoolCoverageTest {
         simulation.loop.runFor(Duration.ofSeconds(5));
     }
 
+    /** The peers copy the segments, and purge those copies at about the time at which the backlog ends. */
+    private void assertReportsSingleCopy() {
+        ModelSpool spool = simulation.spools.get(1);
+        simulation.loop.runUntil(() -> spool.getStatus().soleCounterCount() > 0, Duration.ofSeconds(10));
+        assertThat(spool.getStatus().soleCounterCount())
+                .as("soleCounterCount of %s", spool.getStatus())
+                .isPositive();
+    }
+
     private void crashLeaderAndWriteBacklog() {
         wideStream.getLeader().crashLeader();
         for (int count = 0; count < 600; count++) {
@@ -46,17 +55,14 @@ class SpoolCoverageTest {
         waitForPositionReport();
         crashLeaderAndWriteBacklog();
 
-        assertThat(simulation.spools.get(1).getStatus().soleCounterCount()).isPositive();
+        assertReportsSingleCopy();
     }
 
     @Test
     void reportsSingleCopyIfLeaderCrashesBeforeReportingItsFirstPosition() {
         crashLeaderAndWriteBacklog();
 
-        var status = simulation.spools.get(1).getStatus();
-        assertThat(status.soleCounterCount())
-                .as("soleCounterCount of %s", status)
-                .isPositive();
+        assertReportsSingleCopy();
     }
 
     @Test
