@@ -15,3 +15,21 @@ again, the collection's scan restarts. The stored format is unchanged.
 
 **Cost.** Each `$out` restarts the scan of its collection, as one with old keys already did, so a snapshot ends only if that scan fits between two of them. A scan that an earlier release
 began can restart once without need.
+
+## The snapshot's own checkpoint
+
+A second model tester saw a first snapshot published with the rows that a `$out` had removed during it. `COLLECTION_REPLACED` followed 0.6 s later.
+
+**Cause.** The fix above made the reference key right, but only a checkpoint request made the stream look it up. A chunk was read before the `$out` and merged after it. The
+`$out` inserted a replicated key again, which reveals nothing while that key's range is pending, and the last poll compares only identities.
+
+**Fix.** `CheckpointGate` publishes the checkpoint that ends any snapshot only after a catalog check that began when the scans were complete. Treating every repeated insert in a pending range as a
+truncation would not do: a re-snapshot's index has stale keys there, and a `$out` with only new keys has no such insert.
+
+**Test.** `TruncationDuringScanTest.publishesNoRowThatOutRemovedDuringSnapshot`, for first, full and scoped snapshots. Without the fix, all 30 runs fail.
+
+**Cost.** On DocumentDB a snapshot ends one check and one barrier later.
+
+**A needless rescan.** The changed timing made `restartsNoScanForStaleKeysOrReportedDeletes` fail for one of its ten seeds. With the check and the wait for reloads turned off, it failed for 4 of 100.
+A partly merged chunk kept offering its written keys as successors of the reference key, but was no longer told of their deletes, so the check looked up a deleted key.
+The chunk now forgets the keys that it has merged or withdrawn, and 200 of 200 seeds pass.

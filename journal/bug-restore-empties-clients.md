@@ -13,4 +13,4 @@
   A re-snapshot after a loss of documents publishes at least a second later. A restore that pauses for a second after half of the documents is published in that state.
 - **What remains.** A second tester ran the real tool, which restores four collections at a time, the largest first. With four or more it drops the sentinel last, and clients
   lost their rows until then. Up to that drop, the events equal those of an application that reloads its collections, whose drops each answer must include.
-  So the [runbook](../docs/runbook.md#restoring-the-source-with-mongorestore---drop) pauses the streams first.
+  So release 0.5 told operators to pause the streams first. A stream now [waits for the reload](reload-wait.md) of any dropped collection, and the pause that ends a restore is 3 s.

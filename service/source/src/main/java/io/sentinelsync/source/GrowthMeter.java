@@ -12,7 +12,7 @@ public final class GrowthMeter {
     /** A load that pauses for this long has ended. journal/reload-wait.md has the pauses of real loads. */
     public static final Duration WINDOW = Duration.ofSeconds(3);
 
-    /** Slow samples overstate a rate by up to a factor of 2, and an application's own rate varies too. */
+    /** Slow samples overstate a rate by up to a factor of 3, and an application's own rate varies too. */
     private static final int MIN_LOAD_FACTOR = 4;
 
     private record Sample(long count, long endNanos) {}

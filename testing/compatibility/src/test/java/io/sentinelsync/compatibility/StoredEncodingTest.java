@@ -23,6 +23,7 @@ import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.ProbePositions;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ReloadState;
 import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.StoredReferenceKey;
@@ -55,6 +56,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
@@ -196,6 +198,23 @@ class StoredEncodingTest {
                 .isEqualTo(referenceKey);
         StoredSamples.assertLinesUnchanged(
                 "reference-key.txt", List.of(referenceKey.toIndexChange().toString()));
+    }
+
+    @Test
+    void encodesSameReloadState() throws IOException {
+        var state = new ReloadState(
+                Map.of("jobs", 300L),
+                Stream.of(ReloadState.Phase.values())
+                        .map(phase -> new ReloadState.PostponedScan(phase.name(), phase, "uuid", 1, 2))
+                        .toList(),
+                Map.of("jobs", 3L),
+                4,
+                5,
+                true);
+
+        assertThat(ReloadState.decode(state.toIndexChange().value())).isEqualTo(state);
+        StoredSamples.assertLinesUnchanged(
+                "reload-state.txt", List.of(state.toIndexChange().toString()));
     }
 
     @Test

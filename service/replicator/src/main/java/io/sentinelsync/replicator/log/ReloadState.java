@@ -7,8 +7,10 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexReader;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a new leader needs to continue the wait for a reload. It is a value in the document index, so it commits with the
@@ -51,11 +53,28 @@ public record ReloadState(
     public record PostponedScan(
             String collection, Phase phase, String identity, long loadedCount, long restoredCount) {}
 
+    /** Omits the scans that the {@link ScanPlan} has. A leader that has yet to learn of feature level 6 updates only that plan. */
     public static ReloadState readFrom(IndexReader index) {
         Bytes stored = index.readValue(IndexKeys.RELOAD_STATE);
         if (stored == null) {
             return new ReloadState(Map.of(), List.of(), Map.of(), 0, 0, false);
         }
+        ScanPlan plan = ScanPlan.readFrom(index);
+        Set<String> planned = new HashSet<>(plan.identities().keySet());
+        plan.ranges().forEach(range -> planned.add(range.collection()));
+        ReloadState state = decode(stored);
+        return new ReloadState(
+                state.insertRates,
+                state.postponedScans.stream()
+                        .filter(scan -> !planned.contains(scan.collection()))
+                        .toList(),
+                state.dropCounts,
+                state.waitMillis,
+                state.idleMillis,
+                state.isEnded);
+    }
+
+    public static ReloadState decode(Bytes stored) {
         var reader = new BinaryReader(stored);
         reader.readVersion("reload state", FORMAT_VERSION);
         return new ReloadState(

@@ -45,12 +45,12 @@ final class InsertRates {
     }
 
     /**
-     * Reports that the last requested poll showed the recorded identities of {@code unchanged}. The rates of {@code postponed}
-     * stay as they were before their drops, and those of all other collections are discarded. Returns whether a rate has changed.
+     * Reports that the last requested poll showed the recorded identities of {@code unchanged}. The rates of {@code unscanned}
+     * stay as they are, and those of all other collections are discarded. Returns whether a rate has changed.
      */
-    boolean confirmInserts(Set<String> unchanged, Set<String> postponed) {
-        counters.keySet().removeIf(collection -> !unchanged.contains(collection) && !postponed.contains(collection));
-        postponed.forEach(collection -> getCounter(collection).confirmedGrowth.clearSamples());
+    boolean confirmInserts(Set<String> unchanged, Set<String> unscanned) {
+        counters.keySet().removeIf(collection -> !unchanged.contains(collection) && !unscanned.contains(collection));
+        unscanned.forEach(collection -> getCounter(collection).confirmedGrowth.clearSamples());
         boolean hasChanged = false;
         for (String collection : unchanged) {
             Counter counter = getCounter(collection);

@@ -18,6 +18,7 @@ import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.GrowthMeter;
 import io.sentinelsync.stream.StreamState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -77,8 +78,10 @@ final class ReloadWait {
         this.barriers = barriers;
         this.effects = effects;
         rates = new InsertRates(logged.insertRates());
-        logged.postponedScans()
-                .forEach(scan -> reloads.put(scan.collection(), new CollectionReload(scan, index, rates)));
+        if (sequencer.getState() != StreamState.STREAMING) {
+            logged.postponedScans()
+                    .forEach(scan -> reloads.put(scan.collection(), new CollectionReload(scan, index, rates)));
+        }
         dropCounts = new TreeMap<>(logged.dropCounts());
         waitNanos = MILLISECONDS.toNanos(logged.waitMillis());
         idleNanos = MILLISECONDS.toNanos(logged.idleMillis());
@@ -138,7 +141,9 @@ final class ReloadWait {
         if (!reloads.isEmpty()) {
             compareListing(poll);
         }
-        isChanged |= rates.confirmInserts(unchanged, reloads.keySet());
+        Set<String> unscanned = new HashSet<>(reloads.keySet());
+        poll.ranges().forEach(range -> unscanned.add(range.collection()));
+        isChanged |= rates.confirmInserts(unchanged, unscanned);
     }
 
     private void compareListing(CollectionPoll poll) {
