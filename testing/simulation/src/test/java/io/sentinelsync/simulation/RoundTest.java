@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.SourceError;
@@ -95,6 +96,43 @@ class RoundTest extends ScenarioTestBase {
         assertAnswerEqualsSource();
 
         assertThat(countChecks()).isEqualTo(checkCount);
+    }
+
+    @Test
+    void publishesNoCheckpointAfterRoundThatFindsDroppedCollection() {
+        source.beforePoll = RoundTest::failRead;
+        loop.runFor(Duration.ofMillis(100));
+        long checkpointId = stream.getProgress().checkpointId();
+        simulation.moveCollectionSilently(PARTS, null);
+
+        stream.requestCheckpoint();
+        simulation.runUntil(() -> !readSentinel().round().replacedHashes().isEmpty());
+        long roundCheckpointId = readSentinel().getCheckpointId();
+        putDocuments(ORDERS, 0, 1);
+        loop.runFor(Duration.ofSeconds(1));
+
+        assertThat(stream.getProgress().checkpointId()).isBetween(checkpointId, roundCheckpointId - 1);
+        source.beforePoll = () -> {};
+        simulation.awaitConvergence();
+        assertThat(stream.events.get(0).code()).isEqualTo(ReplicatorError.COLLECTION_REPLACED.name());
+    }
+
+    @Test
+    void publishesAgainIfCollectionHasItsNameBackAfterRound() {
+        source.beforePoll = RoundTest::failRead;
+        loop.runFor(Duration.ofMillis(100));
+        source.reportsIdentities = false;
+        long nonce = stream.requestCheckpoint();
+        simulation.runUntil(() -> !readSentinel().round().replacedHashes().isEmpty());
+        source.reportsIdentities = true;
+        loop.runFor(Duration.ofMillis(100));
+        assertThat(stream.checker.isAnswered(nonce)).isFalse();
+
+        source.beforePoll = () -> {};
+
+        assertThat(loop.runUntil(() -> stream.checker.isAnswered(nonce), Duration.ofMillis(500)))
+                .isTrue();
+        assertConvergesWithoutResnapshot();
     }
 
     @Test

@@ -54,6 +54,9 @@ final class CatalogMonitor {
     private long completionBarrierIndex = NO_BARRIER;
     private Set<String> replacedCollections = Set.of();
 
+    /** Whether a round has found a dropped or replaced collection, which the next poll identifies. */
+    private boolean isReplacementSuspected;
+
     CatalogMonitor(
             ReplicatorSettings settings,
             IndexReader appliedIndex,
@@ -117,6 +120,7 @@ final class CatalogMonitor {
             postponeCompletion();
         }
         answers.observeRescan();
+        isReplacementSuspected = false;
         replacedCollections = Set.of();
     }
 
@@ -233,9 +237,19 @@ final class CatalogMonitor {
                 && answers.getReferenceKey(collection).matchesKey(indexKey);
     }
 
-    void observeSentinel(SentinelDocument sentinel) {
-        answers.observeSentinel(sentinel);
+    void observeSentinel(SentinelDocument sentinel, long nowNanos) {
+        if (answers.observeSentinel(sentinel) && !isReplacementSuspected) {
+            isReplacementSuspected = true;
+            // The listing of the poll in progress can precede that of the round.
+            pendingPoll = null;
+            nextPollNanos = nowNanos;
+        }
         truncations.observeSentinel();
+    }
+
+    /** Returns whether a checkpoint could show later writes beside the rows of a collection that a round has found dropped. */
+    boolean isReplacementSuspected() {
+        return isReplacementSuspected;
     }
 
     void pollIfDue(SentinelId lastSentinel, long nowNanos) {
@@ -275,6 +289,11 @@ final class CatalogMonitor {
         replacedCollections = catalog.findReplacedCollections(poll.collections());
         if (!replacedCollections.isEmpty()) {
             return;
+        }
+        if (isReplacementSuspected) {
+            // The collection has its name back, and the requests since that round need a checkpoint.
+            isReplacementSuspected = false;
+            barriers.requestBarrier();
         }
         reloads.observePoll(poll, catalog.getIdentities().keySet());
         List<PendingRange> added = catalog.applyPoll(poll, reloads.getCollections());

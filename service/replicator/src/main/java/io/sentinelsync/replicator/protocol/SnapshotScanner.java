@@ -135,7 +135,7 @@ final class SnapshotScanner {
 
     void observeSentinel(SentinelDocument sentinel, long nowNanos) {
         chunks.observeSentinel(sentinel.getId(), nowNanos);
-        monitor.observeSentinel(sentinel);
+        monitor.observeSentinel(sentinel, nowNanos);
     }
 
     void completePoll(long pollId, CollectionPoll poll, ResourceLimits limits, long nowNanos) {
@@ -243,7 +243,7 @@ final class SnapshotScanner {
      */
     boolean allowsCheckpoint(long nowNanos) {
         return sequencer.getState() == StreamState.STREAMING
-                ? !monitor.hasSilentChanges() || findStall(nowNanos) == null
+                ? !monitor.hasSilentChanges() || (findStall(nowNanos) == null && !monitor.isReplacementSuspected())
                 : monitor.isComplete();
     }
 
