@@ -71,7 +71,7 @@ groups:
   - alert: SlowConfirmations
     expr: >-
       histogram_quantile(0.99, sum by (le) (rate(sentinelsync_gateway_confirmation_seconds_bucket[2m])))
-      > 0.25 + 3 * (min(sentinelsync_spool_source_latency_seconds > 0) <= 1.25 or vector(0))
+      > 0.25 + 3 * (min(max_over_time(sentinelsync_spool_source_latency_seconds[2m]) > 0) <= 1.25 or vector(0))
     for: 5m
     labels: {severity: warning}
     annotations: {summary: The p99 of confirmations exceeds the source's share by 250 ms}

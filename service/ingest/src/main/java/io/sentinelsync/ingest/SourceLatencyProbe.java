@@ -20,7 +20,7 @@ final class SourceLatencyProbe {
     /** The interval of the status's load samples. */
     private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
 
-    /** A barrier can be lost, and a node can stop being a reader. This is the window in which the status judges confirmations. */
+    /** Ends the wait for a lost barrier, and the use of a sample. This is the window in which the status judges confirmations. */
     private static final long MAX_AGE_NANOS = SECONDS.toNanos(32);
 
     private static final int MAX_SAMPLE_COUNT = 8;
@@ -64,14 +64,20 @@ final class SourceLatencyProbe {
         return Optional.of(lastBarrier);
     }
 
-    /** Returns the second highest recent sample, so that one failover does not count, or the only one, or 0. */
+    /**
+     * Returns the second highest recent sample, so that one failover does not count, or the only one. Returns 0 once the probes
+     * have stopped, because the status uses the lowest value of all nodes, and this node may no longer be a reader.
+     */
     synchronized long computeLatencyNanos(long nowNanos) {
+        if (samples.stream().allMatch(sample -> nowNanos - sample.endNanos() >= 2 * PROBE_INTERVAL_NANOS)) {
+            return 0;
+        }
         List<Long> highest = samples.stream()
                 .filter(sample -> nowNanos - sample.endNanos() < MAX_AGE_NANOS)
                 .map(Sample::latencyNanos)
                 .sorted(Comparator.reverseOrder())
                 .limit(2)
                 .toList();
-        return highest.isEmpty() ? 0 : highest.get(highest.size() - 1);
+        return highest.get(highest.size() - 1);
     }
 }

@@ -23,7 +23,7 @@ class SourceLatencyProbeTest {
     }
 
     @Test
-    void ignoresOneOutlierAndRepeatedBarrierAndForgetsOldSamples() {
+    void ignoresOneOutlierAndRepeatedBarrierAndReportsNothingOnceProbesStop() {
         Stamp.Barrier first = observeRequest(0).orElseThrow();
         observeBarrier(first, 100);
         observeBarrier(first, 900);
@@ -33,7 +33,7 @@ class SourceLatencyProbeTest {
         observeBarrier(observeRequest(8000).orElseThrow(), 8120);
 
         assertThat(probe.computeLatencyNanos(toNanos(9000))).isEqualTo(toNanos(120));
-        assertThat(probe.computeLatencyNanos(toNanos(60_000))).isZero();
+        assertThat(probe.computeLatencyNanos(toNanos(12_200))).isZero();
     }
 
     @Test
