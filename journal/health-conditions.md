@@ -24,3 +24,30 @@ These options were compared by reasoning, not built.
 
 - A load balancer's failed readiness probes were counted as clients' failed requests, so a drain would have been critical.
 - A JWKS fetch that failed after an unknown key ID was not repeated until the keys were five minutes old, so its condition would have outlasted the fault.
+
+## A slow source was never healthy
+
+An independent model tester found `SLOW_CONFIRMATIONS` as a permanent warning from 100 ms of delivery, and as critical at 1,000 ms. The runbook's rolling restart waits for an empty
+`problems`, so it could not proceed. The limits now apply above three round trips of the source, which each reader measures with a barrier of its own every 2 s while clients request checkpoints.
+
+| Option | Result |
+|---|---|
+| Subtract the stage `delivery` | Rejected by reasoning: it ends at the stream's cursor, so a slow spool or leader would excuse itself |
+| A setting for the expected latency | Rejected: the default would stay wrong |
+| Excuse any latency of the source | Rejected: under a bulk update both readers lag by seconds, and clients are affected. Above 1.25 s nothing is excused |
+| The lowest value of all nodes, each kept for 32 s | Built. The first run at 100 ms still had the warning. The likely cause was a value from before the source slowed down, on a node that no longer probed |
+| The same, but 0 from a node without a sample for 4 s | Chosen. Three runs of that case had no condition |
+
+On the simulator, with three nodes, writes of 15 to 20 ms and a machine under other load. Each row is one run unless stated:
+
+| Delivery | p99 at 30 edits/s | p99 at 2 edits/s | Conditions |
+|---|---|---|---|
+| 100 ms | 273 to 330 ms in three runs | 268 ms | None |
+| 300 ms | 550 ms | 677 ms | None |
+| 1,000 ms | 1,239 ms | 2,071 ms | None |
+| Uniform from 100 to 1,000 ms | 1,094 ms | | None |
+| 2,000 ms | 2,197 ms | | `SLOW_CONFIRMATIONS` and `STREAM_LAGGING`, critical |
+
+The p99 was at most 2.9 times a write plus a delivery, hence the factor of three. The cost is sensitivity: with a delivery of 1 s, the service's own share is reported only from 1 to 2 s on.
+
+The same tester saw `SOURCE_UNREACHABLE` while a bulk update made the readers time out. If the source has acknowledged a bump in the last 4 s, that condition is now `SOURCE_READS_FAILING`.
