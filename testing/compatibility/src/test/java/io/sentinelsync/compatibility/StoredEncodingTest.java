@@ -3,6 +3,7 @@ package io.sentinelsync.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -17,6 +18,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
+import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.AppliedState;
@@ -145,11 +147,24 @@ class StoredEncodingTest {
                 List.of(
                         "logEntry " + entry.encode(),
                         "appliedState " + state.toIndexChange(),
-                        "scanPlan " + plan.toIndexChange(false),
-                        "scanPlan2 " + plan.toIndexChange(true),
+                        "scanPlan2 " + plan.toIndexChange(),
                         "probePositions " + new ProbePositions(Map.of("jobs", DocumentKey.AFTER_ALL)).toIndexChange(),
                         "rejection " + IndexRecords.encodeRejection("cause"),
                         "sentinel " + sentinel.toBytes()));
+    }
+
+    @Test
+    void readsScanPlanOfFirstVersion() throws IOException {
+        Bytes stored = Bytes.wrap(HexFormat.of()
+                .parseHex(StoredSamples.readText("scan-plan-1.txt").strip()));
+
+        ScanPlan plan = ScanPlan.readFrom(Reflection.newProxy(IndexReader.class, (proxy, method, arguments) -> stored));
+
+        var range = new ScanPlan.PendingRange(
+                "jobs", KeyRange.ALL, 27, plan.ranges().get(0).channel());
+        assertThat(plan)
+                .isEqualTo(new ScanPlan(
+                        new Reason("CODE", "message"), Map.of("jobs", "uuid"), List.of(range), 28, 29, 30));
     }
 
     @Test

@@ -48,18 +48,13 @@ public record ScanPlan(
         }
 
         public void writeTo(BinaryWriter writer) {
-            writeWithoutChannel(writer);
-            writer.writeVarLong(channel);
+            keys.writeTo(writer.writeString(collection));
+            writer.writeVarLong(estimatedDocumentCount).writeVarLong(channel);
         }
 
         public static PendingRange readFrom(BinaryReader reader) {
             return new PendingRange(
                     reader.readString(), KeyRange.readFrom(reader), reader.readVarLong(), reader.readVarInt());
-        }
-
-        private void writeWithoutChannel(BinaryWriter writer) {
-            keys.writeTo(writer.writeString(collection));
-            writer.writeVarLong(estimatedDocumentCount);
         }
 
         private static PendingRange readWithoutChannel(BinaryReader reader) {
@@ -86,16 +81,15 @@ public record ScanPlan(
                 reader.readVarLong());
     }
 
-    /** {@code hasChannels} needs feature level 2. */
-    public IndexChange toIndexChange(boolean hasChannels) {
+    public IndexChange toIndexChange() {
         BinaryWriter writer = new BinaryWriter()
-                .writeByte(hasChannels ? FORMAT_VERSION : 1)
+                .writeByte(FORMAT_VERSION)
                 .writeString(reason.code())
                 .writeString(reason.message())
                 .writeList(
                         identities.entrySet(),
                         (entry, output) -> output.writeString(entry.getKey()).writeString(entry.getValue()))
-                .writeList(ranges, hasChannels ? PendingRange::writeTo : PendingRange::writeWithoutChannel)
+                .writeList(ranges, PendingRange::writeTo)
                 .writeVarLong(estimatedDocumentCount)
                 .writeVarLong(scannedDocumentCount)
                 .writeVarLong(scannedBytes);

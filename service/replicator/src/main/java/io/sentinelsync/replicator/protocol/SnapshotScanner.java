@@ -259,7 +259,7 @@ final class SnapshotScanner {
                     estimatedDocumentCount,
                     scannedDocumentCount,
                     scannedBytes);
-            sequencer.addIndexChange(plan.toIndexChange(effects.hasFeatureLevel2()));
+            sequencer.addIndexChange(plan.toIndexChange());
         }
     }
 

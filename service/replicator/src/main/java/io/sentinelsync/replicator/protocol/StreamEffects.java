@@ -61,11 +61,6 @@ public interface StreamEffects {
     /** Sends the next requests to other workers, because a read of {@code worker} was stale or from another database. */
     void avoidWorker(NodeId worker);
 
-    /** Returns whether the feature level allows compressed entries, and a scan plan with channels. */
-    default boolean hasFeatureLevel2() {
-        return true;
-    }
-
     /** Returns whether feature level 6 is enabled, so that no node runs an earlier release. */
     default boolean hasFeatureLevel6() {
         return true;
