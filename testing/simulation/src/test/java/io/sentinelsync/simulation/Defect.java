@@ -22,6 +22,7 @@ enum Defect {
     WORKER_REUSES_EARLIER_READ,
     WORKER_KEEPS_FIRST_RULES,
     RULES_CHANGE_HAS_NO_SCOPE,
+    RULES_CHANGE_KEEPS_BUCKET_NAMES,
     SPOOL_OMITS_EVENT,
     SPOOL_KEEPS_FIRST_RULES,
     SPOOL_CLAIMS_WIDER_COVERAGE,
@@ -33,7 +34,10 @@ enum Defect {
     }
 
     boolean needsRulesChanges() {
-        return this == WORKER_KEEPS_FIRST_RULES || this == RULES_CHANGE_HAS_NO_SCOPE || this == SPOOL_KEEPS_FIRST_RULES;
+        return this == WORKER_KEEPS_FIRST_RULES
+                || this == RULES_CHANGE_HAS_NO_SCOPE
+                || this == RULES_CHANGE_KEEPS_BUCKET_NAMES
+                || this == SPOOL_KEEPS_FIRST_RULES;
     }
 
     boolean needsUnreportedChanges() {

@@ -36,12 +36,12 @@ record ModelDocument(int id, int ownerMask, long version, boolean isInvalid) {
     }
 
     /** The sync rules of a stream that serves the owners in {@code streamMask}. */
-    List<BucketRow> toRows(String collection, int streamMask) {
+    List<BucketRow> toRows(String collection, int streamMask, List<String> bucketNames) {
         List<BucketRow> rows = new ArrayList<>();
         Bytes data = Bytes.fromUtf8(Long.toString(version));
         for (int owner = 0; owner < OWNER_COUNT && !isInvalid; owner++) {
             if ((ownerMask & streamMask & (1 << owner)) != 0) {
-                rows.add(new BucketRow("owner" + owner, collection, Integer.toString(id), data));
+                rows.add(new BucketRow(bucketNames.get(owner), collection, Integer.toString(id), data));
             }
         }
         return rows;

@@ -9,25 +9,51 @@ import io.sentinelsync.rules.DocumentRejectedException;
 import io.sentinelsync.source.CollectionFilter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * One revision of a stream's rules.
  *
  * @param ownerMask the owners whose buckets get rows, except for the collections in {@code masksByCollection}
+ * @param bucketNames by owner
+ * @param isChecked false if an earlier release has named the buckets of this revision or of an earlier one, against I11
  */
 record ModelRules(
         StreamId id,
         int revision,
         CollectionFilter collections,
         int ownerMask,
-        Map<String, Integer> masksByCollection) {
+        Map<String, Integer> masksByCollection,
+        List<String> bucketNames,
+        boolean isChecked) {
+    ModelRules(
+            StreamId id,
+            int revision,
+            CollectionFilter collections,
+            int ownerMask,
+            Map<String, Integer> masksByCollection) {
+        this(id, revision, collections, ownerMask, masksByCollection, ModelBucketNames.INITIAL, true);
+    }
+
+    ModelRules withBucketNames(List<String> names, boolean areChecked) {
+        return new ModelRules(id, revision, collections, ownerMask, masksByCollection, names, areChecked);
+    }
+
+    boolean selectsRows(String collection, int owner) {
+        return (getMask(collection) & (1 << owner)) != 0;
+    }
+
+    List<BucketRow> computeRows(String collection, ModelDocument document) {
+        return document.toRows(collection, getMask(collection), bucketNames);
+    }
+
     int getMask(String collection) {
         return collections.matchesCollection(collection) ? masksByCollection.getOrDefault(collection, ownerMask) : 0;
     }
 
     /** Returns rules that read the same collections, and give them the rows of revision 0. */
     ModelRules withFirstMasks() {
-        return new ModelRules(id, revision, collections, ownerMask, Map.of());
+        return new ModelRules(id, revision, collections, ownerMask, Map.of(), bucketNames, isChecked);
     }
 
     StreamFilter createFilter(StreamId streamId) {
@@ -43,6 +69,9 @@ record ModelRules(
 
     boolean differsIn(ModelRules other, String collection) {
         return getMask(collection) != other.getMask(collection)
+                || IntStream.range(0, bucketNames.size())
+                        .anyMatch(owner -> selectsRows(collection, owner)
+                                && !bucketNames.get(owner).equals(other.bucketNames.get(owner)))
                 || collections.matchesCollection(collection) != other.collections.matchesCollection(collection);
     }
 
@@ -51,6 +80,6 @@ record ModelRules(
         if (document.isInvalid() && collections.matchesCollection(collection)) {
             throw new DocumentRejectedException("The document is invalid.", new IllegalArgumentException());
         }
-        return document.toRows(collection, getMask(collection));
+        return computeRows(collection, document);
     }
 }

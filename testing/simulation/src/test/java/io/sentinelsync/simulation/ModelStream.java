@@ -66,14 +66,35 @@ final class ModelStream implements IndexReader {
         return Iterables.getLast(revisions);
     }
 
-    /** Deploys a change in place. The leader and each spool learn of it after their own delays. */
+    /** Deploys a change in place that keeps every bucket name, as release 0.5.0 does during a rolling upgrade. */
     void changeRules(CollectionFilter collections, Map<String, Integer> masksByCollection) {
-        revisions.add(new ModelRules(
+        addRevision(createRevision(collections, masksByCollection)
+                .withBucketNames(getLatestRules().bucketNames(), false));
+    }
+
+    /** Deploys a change in place that renames each bucket which loses rows. */
+    void changeRulesAndNames(CollectionFilter collections, Map<String, Integer> masksByCollection) {
+        ModelRules latest = getLatestRules();
+        ModelRules next = createRevision(collections, masksByCollection);
+        addRevision(next.withBucketNames(
+                simulation.defect == Defect.RULES_CHANGE_KEEPS_BUCKET_NAMES
+                        ? latest.bucketNames()
+                        : ModelBucketNames.matchNames(latest, next),
+                latest.isChecked()));
+    }
+
+    private ModelRules createRevision(CollectionFilter collections, Map<String, Integer> masksByCollection) {
+        return new ModelRules(
                 StreamId.generate(simulation.loop.getRandom()),
                 revisions.size(),
                 collections,
                 getLatestRules().ownerMask(),
-                masksByCollection));
+                masksByCollection);
+    }
+
+    /** The leader and each spool learn of {@code rules} after their own delays. */
+    private void addRevision(ModelRules rules) {
+        revisions.add(rules);
         simulation.spools.forEach(
                 spool -> simulation.loop.scheduleTask(simulation.loop.drawDuration(500), spool::sendMetadata));
     }

@@ -1,8 +1,10 @@
 package io.sentinelsync.simulation;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.rules.BucketRow;
@@ -63,6 +65,7 @@ final class PromiseChecker {
     private final List<ModelRules> revisions;
     private final Deque<Operation> unpublishedOperations = new ArrayDeque<>();
     private final Map<RowId, LoggedVersion> loggedVersions = new HashMap<>();
+    private final SetMultimap<String, String> loggedCollectionsByBucket = LinkedHashMultimap.create();
     private final Map<RowId, String> publishedRows = new HashMap<>();
 
     /** The sentinel writes that fit each checkpoint, oldest first. After damage, several can have the same counter. */
@@ -132,6 +135,8 @@ final class PromiseChecker {
                     () -> "I5: opId=%d follows id=%d".formatted(operation.opId(), previousId));
             unpublishedOperations.add(operation);
             checkVersionOrder(operation, next.rules().applied());
+            loggedCollectionsByBucket.put(
+                    operation.bucket(), RowId.fromOperation(operation).collection());
         }
         checkCondition(head.state() != StreamState.RETIRED, () -> "P4: an entry follows the seal");
         checkCondition(next.checkpointId() >= head.checkpointId(), () -> "P4: %s follows %s".formatted(next, head));
@@ -152,6 +157,7 @@ final class PromiseChecker {
             checkCondition(!next.hasIncompleteSnapshot(), () -> "I4: %s publishes during a snapshot".formatted(next));
             rules = revisions.get(next.rules().published());
             checkCheckpoint(next.checkpointId());
+            checkBucketHistories();
         }
         checkCondition(
                 next.rules().published() == rules.revision()
@@ -192,6 +198,19 @@ final class PromiseChecker {
         checkCondition(
                 Iterables.getLast(checkpoints.lastEntry().getValue()).sequence > sequence,
                 () -> "I9: recovery is confirmed by a checkpoint from before sequence=" + sequence);
+    }
+
+    /** A client can read every operation of a bucket that the published rules name. */
+    private void checkBucketHistories() {
+        for (int owner = 0; owner < ModelDocument.OWNER_COUNT && rules.isChecked(); owner++) {
+            String bucket = rules.bucketNames().get(owner);
+            for (String collection : loggedCollectionsByBucket.get(bucket)) {
+                checkCondition(
+                        rules.selectsRows(collection, owner),
+                        () -> "I11: bucket=%s has operations of collection=%s, which revision=%d does not select"
+                                .formatted(bucket, collection, rules.revision()));
+            }
+        }
     }
 
     /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back, and only other rules repeat one. */
@@ -328,7 +347,7 @@ final class PromiseChecker {
     private Map<RowId, String> computeRows(String collection, ModelDocument document) {
         Map<RowId, String> rows = new LinkedHashMap<>();
         if (document != null) {
-            for (BucketRow row : document.toRows(collection, rules.getMask(collection))) {
+            for (BucketRow row : rules.computeRows(collection, document)) {
                 rows.put(
                         new RowId(row.bucket(), collection, row.id()),
                         row.data().toUtf8());

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.bson.BsonDocument;
@@ -184,16 +185,19 @@ final class RandomScenario {
 
     private void changeRules() {
         ModelStream stream = loop.drawElement(simulation.streams);
+        // A node of the earlier release deploys the changes of every fourth stream.
+        BiConsumer<CollectionFilter, Map<String, Integer>> deployment =
+                stream.id.value() % 4 == 0 ? stream::changeRules : stream::changeRulesAndNames;
         if (loop.drawChance(0.3)) {
             ModelRules earlier = loop.drawElement(stream.revisions);
-            stream.changeRules(earlier.collections(), earlier.masksByCollection());
+            deployment.accept(earlier.collections(), earlier.masksByCollection());
         } else {
             Map<String, Integer> masks = new HashMap<>(stream.getLatestRules().masksByCollection());
             masks.put(loop.drawElement(COLLECTIONS), loop.getRandom().nextInt(ModelDocument.ALL_OWNERS + 1));
             List<String> names = COLLECTIONS.stream()
                     .filter(collection -> loop.drawChance(0.7))
                     .toList();
-            stream.changeRules(
+            deployment.accept(
                     loop.drawChance(0.3) ? ModelSource.ALL_COLLECTIONS : CollectionFilter.of(names, List.of()), masks);
         }
         if (loop.drawChance(0.3)) {

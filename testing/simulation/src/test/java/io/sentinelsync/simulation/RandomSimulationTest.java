@@ -37,6 +37,7 @@ class RandomSimulationTest {
             .put(Defect.WORKER_HIDES_STALE_READ, "P[12]: .*")
             .put(Defect.WORKER_USES_RULES_OF_FIRST_STREAM, "P[12]: .*")
             .put(Defect.WORKER_KEEPS_FIRST_RULES, "P[12]: .*")
+            .put(Defect.RULES_CHANGE_KEEPS_BUCKET_NAMES, "I11: .*")
             .put(Defect.RULES_CHANGE_HAS_NO_SCOPE, "P2: .*")
             .put(Defect.SPOOL_KEEPS_FIRST_RULES, "P[12]: .*")
             .put(Defect.SPOOL_OMITS_EVENT, "P[12]: .*")
