@@ -56,6 +56,7 @@ final class ChangeBatchReader implements RawEventReader {
     private long yieldCount;
     private long advancedAtNanos;
     private boolean hasAdvanced;
+    private volatile boolean isLagging = true;
 
     /** Takes ownership of {@code session}, which must be bound to its server. */
     ChangeBatchReader(
@@ -120,6 +121,11 @@ final class ChangeBatchReader implements RawEventReader {
     @Override
     public boolean hasAdvanced() {
         return hasAdvanced;
+    }
+
+    @Override
+    public boolean isLagging() {
+        return isLagging;
     }
 
     @Override
@@ -201,6 +207,8 @@ final class ChangeBatchReader implements RawEventReader {
     private List<Bytes> runGetMore(CommandCursor current, BsonDocument getMoreOptions) {
         long startNanos = System.nanoTime();
         List<Bytes> batch = current.readBatch(getMoreOptions);
+        // MongoDB ends a reply early only at the end of its oplog.
+        isLagging = batch.size() >= getMoreOptions.getInt32("batchSize").getValue();
         history.transferLimit().recordBatch(batch, System.nanoTime() - startNanos);
         return batch;
     }

@@ -15,6 +15,9 @@ interface RawEventReader extends AutoCloseable {
     /** Returns whether the server advanced through its change log during the last {@link #readBatch}. */
     boolean hasAdvanced();
 
+    /** Returns whether the server's last reply was full, so that its change log can have further events. Thread-safe. */
+    boolean isLagging();
+
     /** Also ends a getMore that the server is still executing. */
     @Override
     void close();

@@ -90,13 +90,18 @@ final class SplitEventReader implements RawEventReader {
         } else {
             batch = readParts(targetBytes);
         }
-        policy.recordBatch(batch.size(), System.nanoTime());
+        policy.recordBatch(batch.size(), isLagging(), System.nanoTime());
         return batch;
     }
 
     @Override
     public boolean hasAdvanced() {
         return hasAdvanced;
+    }
+
+    @Override
+    public boolean isLagging() {
+        return parts.stream().anyMatch(part -> part.reader.isLagging());
     }
 
     @Override

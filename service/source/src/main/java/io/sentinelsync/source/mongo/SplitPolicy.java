@@ -27,6 +27,9 @@ final class SplitPolicy {
     @GuardedBy("this")
     private long windowEventCount;
 
+    @GuardedBy("this")
+    private boolean isLagging;
+
     synchronized boolean isSplit() {
         return unsplitRate > 0;
     }
@@ -39,7 +42,8 @@ final class SplitPolicy {
     }
 
     /** Splits after a window of nothing but large batches. */
-    synchronized void recordBatch(int eventCount, long nowNanos) {
+    synchronized void recordBatch(int eventCount, boolean hasFurtherEvents, long nowNanos) {
+        isLagging = hasFurtherEvents;
         windowEventCount += eventCount;
         if (!isSplit() && eventCount < BACKLOG_EVENT_COUNT) {
             startWindow(nowNanos);
@@ -51,11 +55,11 @@ final class SplitPolicy {
 
     /**
      * Records a new sentinel event, and joins after a window with under half of the unsplit rate. At any other time, the next
-     * cursor would repeat the backlog since the last sentinel event, and split again.
+     * cursor would repeat the backlog since the last sentinel event, and split again. A source that has slowed down delivers few events too, so a cursor that still lags stays split.
      */
     synchronized void recordProgress(long nowNanos) {
         if (isSplit() && nowNanos - windowStartNanos >= JOIN_WINDOW_NANOS) {
-            if (computeRate(nowNanos) < unsplitRate / 2) {
+            if (!isLagging && computeRate(nowNanos) < unsplitRate / 2) {
                 unsplitRate = 0;
             }
             startWindow(nowNanos);

@@ -60,7 +60,7 @@ final class SplitEventReaderTest {
     private static SplitEventReader createReader(RawEventReader... parts) {
         var policy = new SplitPolicy();
         policy.beginCursor(true, System.nanoTime() - SECONDS.toNanos(3));
-        policy.recordBatch(1000, System.nanoTime());
+        policy.recordBatch(1000, true, System.nanoTime());
         policy.beginCursor(true, System.nanoTime());
         return new SplitEventReader(List.of(parts), policy, task -> new Thread(task).start());
     }
@@ -81,6 +81,11 @@ final class SplitEventReaderTest {
         @Override
         public List<Bytes> readBatch(long targetBytes) {
             return batchByReadIndex.apply(readCount.getAndIncrement());
+        }
+
+        @Override
+        public boolean isLagging() {
+            return false;
         }
 
         @Override

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 final class SplitPolicyTest {
     private final SplitPolicy policy = new SplitPolicy();
     private long nowNanos;
+    private boolean isLagging;
     private boolean hasSentinelEvents = true;
 
     @Test
@@ -44,6 +45,19 @@ final class SplitPolicyTest {
     }
 
     @Test
+    void staysSplitWhileSlowedSourceHasBacklog() {
+        isLagging = true;
+        recordBatches(20, 2500);
+        assertThat(policy.beginCursor(true, nowNanos)).isTrue();
+        recordBatches(1000, 300);
+        assertThat(policy.isSplit()).isTrue();
+
+        isLagging = false;
+        recordBatches(200, 300);
+        assertThat(policy.isSplit()).isFalse();
+    }
+
+    @Test
     void opensUnsplitCursorWithoutToken() {
         recordBatches(20, 2500);
         assertThat(policy.beginCursor(false, nowNanos)).isFalse();
@@ -52,7 +66,7 @@ final class SplitPolicyTest {
     private void recordBatches(int batchCount, int eventCount) {
         for (int count = 0; count < batchCount; count++) {
             nowNanos += MILLISECONDS.toNanos(100);
-            policy.recordBatch(eventCount, nowNanos);
+            policy.recordBatch(eventCount, isLagging, nowNanos);
             if (hasSentinelEvents) {
                 policy.recordProgress(nowNanos);
             }

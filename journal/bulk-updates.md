@@ -1,0 +1,18 @@
+# Bulk updates
+
+**Problem.** A model tester ran four concurrent `updateMany` of 2,000,000 documents on MongoDB. Confirmations took 7 s at the median, and over 30 s on an overloaded machine, in every rule set.
+All collections share one change stream, so each bump queues behind the update. Two things made that worse than it must be.
+
+## The split cursor rejoined while it lagged
+
+A reader returned to one cursor while the streams were about 30 s behind, and split again 10 s later. It compared only the delivered rate with that of the unsplit cursor, and a source that has slowed down looks idle.
+
+| Signal for the lag | Result |
+|---|---|
+| The time in each event | Not built. The cursor's projection omits it, and it needs the server's present time too |
+| Read the sentinel and wait for its counter | Not built. It needs another command and state in the cursor |
+| Whether each part's last reply was full | Chosen. MongoDB ends a reply early only at the end of its oplog, so this costs nothing |
+
+The rate stays a condition, because four cursors that just keep up must not return to one. `SplitPolicyTest.staysSplitWhileSlowedSourceHasBacklog` has the case. On MongoDB 7.0, with
+four updates of 500,000 documents in 20 s, both readers split once and rejoined once, 20 and 34 s after the updates had ended. That is one run, at a load average of 66 on 32 cores, and no
+comparison of latencies: confirmations still took 11 s at the median, equally in the rule set that does not read the collection.
