@@ -16,6 +16,6 @@ which one fast success resets.
 **Cost.** None. If every retry freezes while heartbeats pass, the last one can still outlast the fault by about three times the fault's duration, because it
 cannot be told from a slow reply.
 
-**Still open.** The catalog checks of all streams on a node share one level, so each fast check of one stream resets the level that another's slow check needs. An independent model tester
+**A second fault.** The catalog checks of all streams on a node shared one level, so each fast check of one stream reset the level that another's slow check needed. An independent model tester
 delayed one stream's `distinct` by 1.5 s on the simulator while the other stream confirmed edits. The first stalled with `SOURCE_TIMEOUT` for the 70 s observed, in three of three runs.
-A level for each stream's filter should fix it, and was not attempted. `SlowCatalogCheckIT` is expected to fail.
+Each stream's filter now has a level of its own, and `SlowCatalogCheckIT` passes.

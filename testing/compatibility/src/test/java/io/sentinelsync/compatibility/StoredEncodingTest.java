@@ -39,11 +39,14 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -57,9 +60,11 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
 
 /** Pins the values that outlive a process, and on which nodes of different releases must agree. */
@@ -151,6 +156,31 @@ class StoredEncodingTest {
                         "probePositions " + new ProbePositions(Map.of("jobs", DocumentKey.AFTER_ALL)).toIndexChange(),
                         "rejection " + IndexRecords.encodeRejection("cause"),
                         "sentinel " + sentinel.toBytes()));
+    }
+
+    @Test
+    void encodesSameRoundOfSentinel() throws IOException {
+        var expectation = new CatalogExpectation(
+                CollectionFilter.of(List.of("jobs"), List.of("log_")),
+                Map.of("jobs", "uuid"),
+                Map.of("jobs", DocumentKey.fromBsonValue(new BsonInt32(1))));
+        var sentinel = new SentinelDocument(
+                1,
+                2,
+                0,
+                3,
+                List.of(),
+                List.of(Stamp.CheckpointRequest.createRoundRequest(new StreamId(4), 5)),
+                new RoundResult(Set.of(expectation.getHash()), Set.of(6L)));
+        var writer = new BinaryWriter();
+        expectation.writeTo(writer);
+
+        assertThat(SentinelDocument.parse(sentinel.toBytes())).isEqualTo(sentinel);
+        assertThat(CatalogExpectation.readFrom(new BinaryReader(writer.toBytes()))
+                        .getHash())
+                .isEqualTo(expectation.getHash());
+        StoredSamples.assertLinesUnchanged(
+                "sentinel-round.txt", List.of("expectation " + writer.toBytes(), "sentinel " + sentinel.toBytes()));
     }
 
     @Test

@@ -3,7 +3,11 @@ package io.sentinelsync.sentinel.service;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelGenerations;
+import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
+import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -13,9 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
@@ -58,6 +65,7 @@ final class FakeSentinelStore implements SentinelStore {
     volatile Runnable afterMismatch = () -> {};
     volatile Runnable afterBump = () -> {};
     volatile Runnable beforeMarkerWrite = () -> {};
+    volatile CompletableFuture<?> roundEnd = CompletableFuture.allOf();
     volatile long connectionGeneration;
     volatile boolean reachable = true;
     volatile Duration clockOffset = Duration.ZERO;
@@ -109,6 +117,25 @@ final class FakeSentinelStore implements SentinelStore {
             afterBump.run();
             return OptionalLong.of(current.counter() + 1);
         }
+    }
+
+    /** Every expectation holds. */
+    @Override
+    public CompletableFuture<Round> startRound(RoundRequest request) {
+        Set<Long> hashes =
+                request.awaited().stream().map(CatalogExpectation::getHash).collect(Collectors.toSet());
+        return roundEnd.thenApply(unused -> new Round(new RoundResult(hashes, Set.of()), this));
+    }
+
+    @Override
+    public OptionalLong bumpAfterRound(
+            Round round,
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            BooleanSupplier acceptsConnection) {
+        return bumpSentinel(epoch, minCounter, ceiling, round.result().addTo(fields), acceptsConnection);
     }
 
     @Override

@@ -14,22 +14,27 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -121,6 +126,26 @@ class SentinelServiceTest {
             }
             default -> preferredWriter.store.beforeWrite = SentinelServiceTest::failWrite;
         }
+    }
+
+    @Test
+    void standbyListsExpectationWhileWriterAwaitsItsRoundAndWritesBarriers() {
+        confirmRequest(1);
+        var streamId = new StreamId(5);
+        var expectation = new CatalogExpectation(CollectionFilter.NONE, Map.of(), Map.of());
+        preferredWriter.store.roundEnd = faultEnd;
+        requester.service.registerExpectation(new Registration(streamId, "default", expectation));
+
+        confirmRequest(2);
+        assertThat(database.getLastEvent().round().heldHashes()).containsExactly(expectation.getHash());
+        requester.service.requestBarrier(streamId, 3);
+        await().atMost(TIMEOUT)
+                .until(() -> database.getLastEvent().barriers().contains(new Stamp.Barrier(streamId, 3)));
+        assertThat(database.getLastEvent().requests()).isEmpty();
+        assertThat(database.getLastEvent().round()).isEqualTo(RoundResult.EMPTY);
+
+        faultEnd.complete(true);
+        await().atMost(TIMEOUT).until(() -> !database.getLastEvent().round().isEmpty());
     }
 
     @Test

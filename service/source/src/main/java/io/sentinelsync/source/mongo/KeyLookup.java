@@ -21,10 +21,13 @@ final class KeyLookup {
 
     private static final String INDEX_FIELD = "collectionIndex";
 
-    private volatile boolean isUnionRefused;
+    /** A refusal can also have a passing cause, which must not multiply the queries for the life of the process. */
+    private static final Duration REFUSAL_MEMORY = Duration.ofMinutes(1);
+
+    private volatile long refusalEndNanos = System.nanoTime();
 
     int getMaxCollectionsPerQuery() {
-        return isUnionRefused ? 1 : MAX_UNION_COLLECTION_COUNT;
+        return System.nanoTime() - refusalEndNanos < 0 ? 1 : MAX_UNION_COLLECTION_COUNT;
     }
 
     /** Returns those of {@code keys}, by collection, that exist. A key that no query can name counts as present. */
@@ -41,7 +44,7 @@ final class KeyLookup {
             }
             // A refusal with another cause, such as a missing privilege, fails these queries too.
             SetMultimap<String, DocumentKey> found = queryEachCollection(session, readTimeout, keys);
-            isUnionRefused = true;
+            refusalEndNanos = System.nanoTime() + REFUSAL_MEMORY.toNanos();
             return found;
         }
     }

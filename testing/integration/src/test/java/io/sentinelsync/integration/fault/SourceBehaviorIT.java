@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.Fault;
+import io.sentinelsync.source.RoundResult;
+import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +110,29 @@ class SourceBehaviorIT extends FaultClusterFixture {
         simulator.clearFaults();
 
         checkAnswer(answer.join());
+    }
+
+    @Test
+    void listsExpectationInBumpOfRequestAndAnswersAfterOut() {
+        writeNote("omitted", "content");
+        MongoCollection<RawBsonDocument> sentinels =
+                database.getCollection(SentinelStore.COLLECTION, RawBsonDocument.class);
+        await().atMost(TIMEOUT).until(() -> {
+            confirmEdit();
+            return !RoundResult.parse(sentinels
+                            .find(Filters.eq(SentinelStore.DOCUMENT_ID))
+                            .first())
+                    .heldHashes()
+                    .isEmpty();
+        });
+
+        notes.aggregate(List.of(Aggregates.match(Filters.exists("absent")), Aggregates.out("notes")))
+                .toCollection();
+
+        assertThat(syncClient
+                        .waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join())
+                        .rows())
+                .doesNotContainKey("notes/omitted");
     }
 
     @Test
