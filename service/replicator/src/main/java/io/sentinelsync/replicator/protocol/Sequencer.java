@@ -164,13 +164,18 @@ final class Sequencer {
      */
     boolean admitCheckpoint(long checkpointLowerBound) {
         long id = CheckpointIds.fromCounter(highestCounter);
-        if (id <= checkpointLowerBound) {
-            // A client may already hold this ID from a retired stream, so an answer with it could be early.
-            unansweredRequests.clear();
-            coveredRequests.clear();
-            return false;
+        // A client may already hold such an ID from a retired stream or a lost history, so an answer with it could be
+        // early.
+        // The request can be from an event at which checkpoints were paused, because the bound was not known yet.
+        removeRequests(unansweredRequests, checkpointLowerBound);
+        removeRequests(coveredRequests, checkpointLowerBound);
+        return id > checkpointLowerBound && lastOpId <= id;
+    }
+
+    private static void removeRequests(Deque<ObservedRequest> requests, long maxCheckpointId) {
+        while (!requests.isEmpty() && requests.element().checkpointId() <= maxCheckpointId) {
+            requests.remove();
         }
-        return lastOpId <= id;
     }
 
     /** Makes the admitted sentinel event with {@code checkpointCounter} a checkpoint, which also ends a snapshot. */

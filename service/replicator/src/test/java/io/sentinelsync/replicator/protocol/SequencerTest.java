@@ -77,6 +77,16 @@ class SequencerTest {
     }
 
     @Test
+    void neverAnswersWithIdBelowLowerBoundThatBecomesKnownAfterRequest() {
+        observeSentinel(11, REQUEST);
+        observeSentinel(1000);
+
+        assertThat(createCheckpoint(CheckpointIds.fromCounter(999))).isTrue();
+
+        assertThat(takeAnswers()).isEmpty();
+    }
+
+    @Test
     void givesDifferentBucketChecksumsToReorderedWrites() {
         assertThat(computeBucketChecksum("open", "closed")).isNotEqualTo(computeBucketChecksum("closed", "open"));
         assertThat(computeBucketChecksum("open", "closed")).isEqualTo(computeBucketChecksum("open", "closed"));
