@@ -12,6 +12,9 @@ enum Defect {
     UNSOUND_EXPECTATION_IS_ACCEPTED,
     UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS,
     DAMAGE_IS_CONFIRMED_BY_STALE_READ,
+    HEAD_IS_READ_FROM_FOLLOWER,
+    GATEWAY_IGNORES_HOLD,
+    RECOVERY_IGNORES_CLOCK,
     TOKEN_SAVED_BEFORE_EVENTS,
     EVENT_APPLIED_TWICE,
     MISSING_REMOVE,
@@ -44,6 +47,10 @@ enum Defect {
         return this == ANSWER_WITHOUT_CATALOG_CHECK
                 || this == CHECK_IGNORES_REFERENCE_KEYS
                 || this == UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS;
+    }
+
+    boolean needsClients() {
+        return this == HEAD_IS_READ_FROM_FOLLOWER;
     }
 
     boolean needsSpools() {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -67,6 +68,13 @@ final class EventLoop {
     void sendMessage(Runnable action) {
         scheduleTask(
                 drawDuration(Math.min(maxMessageMillis, drawChance(0.9) ? 4 : drawChance(0.9) ? 40 : 400)), action);
+    }
+
+    /** Blocks the calling coroutine. */
+    void sleep(Duration duration) {
+        CompletableFuture<Void> wakeUp = coroutines.createFuture();
+        scheduleTask(duration, () -> wakeUp.complete(null));
+        wakeUp.join();
     }
 
     void runFor(Duration duration) {

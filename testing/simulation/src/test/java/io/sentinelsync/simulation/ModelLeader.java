@@ -86,11 +86,13 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
         scans = new ScanClient(rules.id(), process);
-        evaluator = rules.createEvaluator(simulation.metadata);
+        evaluator = rules.createEvaluator(simulation.metadata)
+                .withEpochExtension(
+                        (event, latest) -> stream.isRecoveryUnverified ? simulation.adoptLostCounters(event) : latest);
         protocol = new StreamProtocol(
                 stream.id,
                 Simulation.RULE_SET,
-                Simulation.SETTINGS,
+                simulation.getSettings(),
                 simulation.limits,
                 stream.getState(),
                 stream,
@@ -106,6 +108,19 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     /** Entries that the leader has already sent can still commit. */
     void crashLeader() {
         process.crashProcess();
+    }
+
+    boolean isCrashed() {
+        return process.isCrashed();
+    }
+
+    /** Does nothing if the stream is sealed by the time that the leader runs. */
+    void requestResnapshot() {
+        runOnLeader(nowNanos -> {
+            if (!protocol.isRetired()) {
+                protocol.requestResnapshot(() -> {}, nowNanos);
+            }
+        });
     }
 
     void pauseLeader(Duration duration) {
@@ -261,6 +276,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     @Override
     public void confirmRecovery() {
         stream.checker.checkCheckpointFollows(electedAtSequence);
+        stream.isRecoveryUnverified = false;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,12 @@ final class ModelMetadata {
         /** Added to the delay of each update that the node does not read itself. */
         Duration lag = Duration.ZERO;
 
-        private Copy() {}
+        private final int clusterStartCount = startCount;
+        private final boolean isImmediate;
+
+        private Copy(boolean isImmediate) {
+            this.isImmediate = isImmediate;
+        }
 
         @Override
         public MetadataView getView() {
@@ -37,13 +43,23 @@ final class ModelMetadata {
 
         @Override
         public CompletableFuture<MetadataView> update(BiConsumer<MetadataView, MetadataChanges> updater) {
+            if (isImmediate) {
+                return CompletableFuture.completedFuture(commitUpdate(updater));
+            }
             CompletableFuture<MetadataView> result = loop.coroutines.createFuture();
-            loop.sendMessage(() -> {
-                MetadataView updated = commitUpdate(updater);
-                loop.sendMessage(() -> {
-                    applyView(updated);
-                    result.complete(updated);
-                });
+            sendToLeader(() -> {
+                if (clusterStartCount != startCount) {
+                    return;
+                }
+                try {
+                    MetadataView updated = commitUpdate(updater);
+                    loop.sendMessage(() -> {
+                        applyView(updated);
+                        result.complete(updated);
+                    });
+                } catch (ServiceException e) {
+                    loop.sendMessage(() -> result.completeExceptionally(e));
+                }
             });
             return result;
         }
@@ -57,7 +73,7 @@ final class ModelMetadata {
 
         @Override
         public long getClusterId() {
-            return CLUSTER_ID;
+            return clusterId;
         }
 
         @Override
@@ -73,25 +89,56 @@ final class ModelMetadata {
         }
     }
 
-    static final long CLUSTER_ID = 1;
-
     /** The copy of the nodes that lead streams or run spools. */
-    final Copy replicatorCopy;
+    Copy replicatorCopy;
 
     private final EventLoop loop;
     private final List<Copy> copies = new ArrayList<>();
     private MetadataView latest = MetadataView.EMPTY;
+    private long clusterId;
+    private long quorumReturnNanos = Long.MIN_VALUE;
+
+    /** A copy from before the last stop of all nodes belongs to a process that has ended. */
+    private int startCount;
 
     ModelMetadata(EventLoop loop) {
         this.loop = loop;
-        commitUpdate((current, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LATEST));
-        replicatorCopy = createCopy();
+        foundCluster();
     }
 
     Copy createCopy() {
-        var copy = new Copy();
+        var copy = new Copy(false);
         copies.add(copy);
         return copy;
+    }
+
+    /** Returns a client whose updates have completed when they return, for a caller that blocks outside a coroutine. */
+    Copy createImmediateCopy() {
+        return new Copy(true);
+    }
+
+    /** The nodes' reads and updates wait for {@code duration}. */
+    void removeQuorum(Duration duration) {
+        quorumReturnNanos = loop.getNanos() + duration.toNanos();
+    }
+
+    /** No existing copy receives or commits a further update. */
+    void disconnectCopies() {
+        startCount++;
+        copies.clear();
+    }
+
+    /** Starts the metadata of a cluster with a new ID. */
+    void foundCluster() {
+        clusterId++;
+        var changes = new MetadataChanges();
+        changes.put(FeatureLevel.KEY, FeatureLevel.LATEST);
+        restoreView(MetadataView.EMPTY.applyChanges(0, changes));
+    }
+
+    void restoreView(MetadataView backup) {
+        latest = backup;
+        replicatorCopy = createCopy();
     }
 
     MetadataView getLatestView() {
@@ -119,10 +166,31 @@ final class ModelMetadata {
         updater.accept(latest, changes);
         if (!changes.isEmpty()) {
             MetadataView updated = latest.applyChanges(latest.getVersion() + 1, changes);
+            checkEpochOrder(getLatestEpoch(), SentinelEpoch.readFrom(updated));
             latest = updated;
             copies.forEach(
                     copy -> loop.scheduleTask(loop.drawDuration(50).plus(copy.lag), () -> copy.applyView(updated)));
         }
         return latest;
+    }
+
+    private void sendToLeader(Runnable call) {
+        loop.sendMessage(() -> {
+            if (loop.getNanos() < quorumReturnNanos) {
+                loop.scheduleTask(Duration.ofNanos(quorumReturnNanos - loop.getNanos()), () -> sendToLeader(call));
+            } else {
+                call.run();
+            }
+        });
+    }
+
+    /** A later epoch starts above every counter of the earlier ones, and an installed epoch stays installed. */
+    private static void checkEpochOrder(SentinelEpoch previous, SentinelEpoch next) {
+        boolean isValid = next.epoch() == previous.epoch()
+                ? next.firstCounter() == previous.firstCounter() && (next.installed() || !previous.installed())
+                : next.epoch() > previous.epoch() && next.firstCounter() > previous.ceiling();
+        if (!isValid) {
+            throw new PromiseChecker.Violation("P4: the metadata's %s follows %s".formatted(next, previous));
+        }
     }
 }

@@ -36,6 +36,7 @@ final class ModelSentinelStore implements SentinelStore {
     private final EventLoop loop;
     private final ModelSource source;
     private ModelSource.Commit unacknowledgedBump;
+    private boolean isDisconnected;
 
     /** Sends the write of a repair. A test replaces it to pause the node at that point. */
     Executor repairSender;
@@ -50,6 +51,11 @@ final class ModelSentinelStore implements SentinelStore {
         repairSender = loop::sendMessage;
         checkedBumpSender = loop::sendMessage;
         rounds = new ModelRounds(simulation);
+    }
+
+    /** Ends the node's process: calls in transit still arrive, and no further one is sent or returns. */
+    void disconnect() {
+        isDisconnected = true;
     }
 
     /** Adds {@code request} to a bump that the source has applied but not yet acknowledged, and returns whether there is one. */
@@ -220,7 +226,8 @@ final class ModelSentinelStore implements SentinelStore {
 
     private <T> T callSource(Executor sender, Supplier<T> call) {
         CompletableFuture<Supplier<T>> reply = loop.coroutines.createFuture();
-        sender.execute(() -> {
+        Executor connection = isDisconnected ? task -> {} : sender;
+        connection.execute(() -> {
             try {
                 source.checkAvailable();
                 T result = call.get();

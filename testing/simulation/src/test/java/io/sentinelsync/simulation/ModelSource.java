@@ -350,6 +350,11 @@ final class ModelSource {
         closeCursors();
     }
 
+    /** Returns false if a restore has undone {@code commit}. */
+    boolean hasCommit(Commit commit) {
+        return commit.logIndex < log.size() && log.get(commit.logIndex).equals(commit);
+    }
+
     boolean wasRestored() {
         return lastSequence >= log.size();
     }
@@ -386,9 +391,7 @@ final class ModelSource {
             if (commit == null) {
                 throw new SourceException(SourceError.RESUME_TOKEN_REJECTED, "The token is invalid.");
             }
-            if (skipsOnResume
-                    || commit.logIndex >= log.size()
-                    || !log.get(commit.logIndex).equals(commit)) {
+            if (skipsOnResume || !hasCommit(commit)) {
                 return new Cursor(filter, nextIndex);
             }
             nextIndex = checkRetained(commit).logIndex + 1;

@@ -12,12 +12,14 @@ import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.stream.FeedEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A stream's log and applied index, and its leaders. Unlike Raft, the log has no terms: it takes entries from every leader
@@ -47,9 +49,30 @@ final class ModelStream implements IndexReader {
     /** The metadata drops the revisions before this one, even if the log has lost their successors. */
     int oldestKnownRevision;
 
+    /** Whether the log is from a backup, and no leader has published a checkpoint of its own since. */
+    boolean isRecoveryUnverified;
+
+    Consumer<FeedEntry> entryListener = entry -> {};
+    Runnable electionListener = () -> {};
+    private final List<Bytes> encodedEntries = new ArrayList<>();
+    private boolean isStopped;
+
     ModelStream(Simulation simulation, int ownerMask, CollectionFilter collections) {
+        this(simulation, StreamId.generate(simulation.loop.getRandom()), ownerMask, collections);
+    }
+
+    /** Creates an empty stream with the ID and the first rules of {@code original}. */
+    ModelStream(ModelStream original) {
+        this(
+                original.simulation,
+                original.id,
+                original.revisions.get(0).ownerMask(),
+                original.revisions.get(0).collections());
+    }
+
+    private ModelStream(Simulation simulation, StreamId id, int ownerMask, CollectionFilter collections) {
         this.simulation = simulation;
-        id = StreamId.generate(simulation.loop.getRandom());
+        this.id = id;
         locations = new LocationCache(id.value());
         locations.setMaxBytes(512);
         revisions.add(new ModelRules(id, 0, collections, ownerMask, Map.of()));
@@ -117,7 +140,27 @@ final class ModelStream implements IndexReader {
 
     /** Starts a leader without telling the previous one. */
     void electLeader() {
-        leader = new ModelLeader(simulation, this);
+        if (!isStopped) {
+            leader = new ModelLeader(simulation, this);
+            electionListener.run();
+        }
+    }
+
+    /** Ends the stream for good, as its deletion or the stop of all nodes does. */
+    void stopStream() {
+        isStopped = true;
+        leader.crashLeader();
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    /** Commits the first {@code entryCount} entries of {@code original}. */
+    void restoreLog(ModelStream original, int entryCount) {
+        checker.unreportedChanges.addChanges(simulation.unreportedChanges);
+        original.encodedEntries.subList(0, entryCount).forEach(this::commitEntry);
+        isRecoveryUnverified = true;
     }
 
     /** Asks for a checkpoint that covers every write so far, and repeats the request as a gateway does. */
@@ -132,7 +175,7 @@ final class ModelStream implements IndexReader {
     boolean commitEntry(Bytes encoded) {
         LogEntry entry = LogEntry.decode(encoded);
         AppliedState next = AppliedState.acceptEntry(state.head(), ++lastLogIndex, entry, encoded);
-        if (next == null) {
+        if (next == null || isStopped) {
             return false;
         }
         entry.indexChanges().forEach(change -> index.compute(change.key(), (key, previous) -> change.value()));
@@ -144,8 +187,13 @@ final class ModelStream implements IndexReader {
             simulation.spools.forEach(ModelSpool::sendMetadata);
         }
         entries.add(entry);
+        encodedEntries.add(encoded);
         compressedEntryCount += encoded.equals(entry.encode()) ? 0 : 1;
+        if (next.head().hasIncompleteSnapshot() && !getScanPlan().ranges().isEmpty()) {
+            checker.recordPendingScan(next.progress().highestCounter());
+        }
         checker.checkEntry(entry.toFeedEntry(next.head()), next.progress());
+        entryListener.accept(entry.toFeedEntry(next.head()));
         return true;
     }
 

@@ -107,6 +107,16 @@ final class PromiseChecker {
         unreportedChanges.recordChange(source.getLastCommit(), collection);
     }
 
+    /**
+     * Records that a snapshot still had a range to scan at the sentinel write with {@code counter}. A catalog check follows the last
+     * scan, so the snapshot's checkpoint must have every change before that write.
+     */
+    void recordPendingScan(long counter) {
+        source.findSentinelWrites(counter).stream()
+                .findFirst()
+                .ifPresent(write -> unreportedChanges.endExemptions(write.sequence, Set.of()));
+    }
+
     /** Returns whether every request is answered and clients have the source's current documents, with no exemption. */
     boolean hasConverged() {
         return unansweredRequests.isEmpty()

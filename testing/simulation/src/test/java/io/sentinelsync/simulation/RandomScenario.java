@@ -24,6 +24,10 @@ final class RandomScenario {
     private static final List<String> COLLECTIONS = List.of("orders", "orders_2", "parts");
     private static final int DOCUMENTS_PER_COLLECTION = 10;
     private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
+
+    /** Long enough for a migration, a backup and a restore. */
+    private static final Duration FAULT_PHASE_WITH_CLIENTS = Duration.ofSeconds(14);
+
     private static final Duration MAX_RECOVERY_TIME = Duration.ofSeconds(45);
     private static final int SEEDS_PER_IDLE_RUN = 250;
     private static final int SEEDS_PER_IDLE_RUN_WITH_SPOOLS = 1000;
@@ -37,6 +41,8 @@ final class RandomScenario {
     private final boolean losesHistory;
 
     private UnreportedChangeFaults unreportedChanges;
+    private boolean hasClients;
+    private ClusterFaults clusterFaults;
     private boolean isActive = true;
 
     RandomScenario(long seed, Defect defect, boolean hasSpools) {
@@ -59,7 +65,8 @@ final class RandomScenario {
 
     /** Makes the run also drop, rename and replace collections without events, close to requests. */
     RandomScenario withUnreportedChanges() {
-        unreportedChanges = new UnreportedChangeFaults(simulation, COLLECTIONS, DOCUMENTS_PER_COLLECTION);
+        unreportedChanges =
+                new UnreportedChangeFaults(simulation, COLLECTIONS, DOCUMENTS_PER_COLLECTION, this::requestCheckpoints);
         repeatWhileActive(loop.drawElement(List.of(1000, 3000)), unreportedChanges::injectFault);
         return this;
     }
@@ -68,6 +75,12 @@ final class RandomScenario {
         withUnreportedChanges();
         repeatWhileActive(1000, unreportedChanges::injectRenameAfterOut);
         return this;
+    }
+
+    /** Makes clients send the requests, through gateways, while an operator migrates, pauses and restores the streams. */
+    RandomScenario withClients() {
+        hasClients = true;
+        return loop.drawChance(0.25) ? withUnreportedChanges() : this;
     }
 
     Simulation runScenario() {
@@ -92,6 +105,8 @@ final class RandomScenario {
         // A quarter of the clusters reach feature level 6, and with it rounds, only late in the run.
         simulation.hasFeatureLevel6 = seed % 4 != 0;
         loop.scheduleTask(FAULT_PHASE.multipliedBy(3).dividedBy(4), () -> simulation.hasFeatureLevel6 = true);
+        // A stream that waits for a reload publishes nothing for seconds, and so exposes no other fault.
+        simulation.waitsForReloads = loop.drawChance(0.25);
         simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.01, 0.05));
         source.maxRedeliveredEvents = loop.drawElement(List.of(0, 3, 30));
         source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));
@@ -102,29 +117,40 @@ final class RandomScenario {
         for (int count = random.nextInt(40); count > 0; count--) {
             writeRandomDocument(COLLECTIONS.subList(0, 2));
         }
-        simulation.addStream(ModelDocument.ALL_OWNERS);
-        if (loop.drawChance(0.5)) {
-            loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 200 : 4000), () -> simulation.addStream(1));
-        }
+        startStreams();
         repeatWhileActive(loop.drawElement(List.of(20, 100, 1000)), () -> writeRandomDocument(COLLECTIONS));
         repeatWhileActive(400, this::editDocument);
         repeatWhileActive(2500, this::injectRecoverableFault);
-        repeatWhileActive(loop.drawElement(List.of(500, 5000)), this::injectWorkerFault);
+        // Frequent faults of workers would keep the clients' streams in their first snapshots.
+        repeatWhileActive(hasClients ? 20_000 : loop.drawElement(List.of(500, 5000)), this::injectWorkerFault);
         if (!simulation.spools.isEmpty()) {
             repeatWhileActive(loop.drawElement(List.of(500, 2500)), this::injectSpoolFault);
         }
         if (losesHistory) {
             repeatWhileActive(5000, this::injectHistoryLoss);
         }
-        loop.runFor(FAULT_PHASE);
+        loop.runFor(hasClients ? FAULT_PHASE_WITH_CLIENTS : FAULT_PHASE);
         stopFaultsAndConverge();
         if (unreportedChanges != null) {
             // A request makes a stream check the source at once. It must also find a change without one.
             unreportedChanges.injectChange();
             simulation.awaitConvergenceWithoutRequest();
         }
-        if (seed % (simulation.spools.isEmpty() ? SEEDS_PER_IDLE_RUN : SEEDS_PER_IDLE_RUN_WITH_SPOOLS) == 0) {
+        if (!hasClients
+                && seed % (simulation.spools.isEmpty() ? SEEDS_PER_IDLE_RUN : SEEDS_PER_IDLE_RUN_WITH_SPOOLS) == 0) {
             runIdleHours();
+        }
+    }
+
+    private void startStreams() {
+        if (hasClients) {
+            clusterFaults = new ClusterFaults(simulation, !losesHistory);
+            clusterFaults.startFaults((action, maxIntervalMillis) -> repeatWhileActive(maxIntervalMillis, action));
+            return;
+        }
+        simulation.addStream(ModelDocument.ALL_OWNERS);
+        if (loop.drawChance(0.5)) {
+            loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 200 : 4000), () -> simulation.addStream(1));
         }
     }
 
@@ -132,12 +158,15 @@ final class RandomScenario {
         isActive = false;
         Optional.ofNullable(unreportedChanges).ifPresent(UnreportedChangeFaults::cancelSteps);
         simulation.messageFaultProbability = 0;
+        Optional.ofNullable(clusterFaults).ifPresent(ClusterFaults::awaitConvergence);
         long stoppedAtNanos = loop.getNanos();
         simulation.awaitConvergence();
         assertThat(Duration.ofNanos(loop.getNanos() - stoppedAtNanos))
                 .as("recovery time")
                 .isLessThan(MAX_RECOVERY_TIME);
-        if (!losesHistory && unreportedChanges == null && countResnapshots() > 0) {
+        boolean hasCause =
+                losesHistory || unreportedChanges != null || (hasClients && clusterFaults.hasRestoredNodes());
+        if (!hasCause && countResnapshots() > 0) {
             throw new PromiseChecker.Violation("P5: resnapshotCount=%d has no cause".formatted(countResnapshots()));
         }
     }
@@ -180,7 +209,19 @@ final class RandomScenario {
 
     private void editDocument() {
         writeRandomDocument(COLLECTIONS);
-        loop.drawElement(simulation.streams).requestCheckpoint();
+        if (hasClients) {
+            clusterFaults.requestCheckpoint();
+        } else {
+            loop.drawElement(simulation.streams).requestCheckpoint();
+        }
+    }
+
+    private void requestCheckpoints() {
+        if (hasClients) {
+            clusterFaults.requestCheckpoint();
+        } else {
+            simulation.streams.forEach(ModelStream::requestCheckpoint);
+        }
     }
 
     private void changeRules() {
@@ -287,7 +328,7 @@ final class RandomScenario {
                 () -> simulation.moveCollectionSilently(collection, null),
                 () -> simulation.truncateCollection(collection),
                 () -> simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed"))),
-                () -> leader.runOnLeader(nowNanos -> leader.protocol.requestResnapshot(() -> {}, nowNanos)));
+                leader::requestResnapshot);
         loop.drawElement(faults).run();
     }
 

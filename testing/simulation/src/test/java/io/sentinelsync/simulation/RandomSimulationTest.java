@@ -29,6 +29,7 @@ class RandomSimulationTest {
             .put(Defect.CHECK_IGNORES_REFERENCE_KEYS, "P3: .* lacks the unreported change .*")
             .put(Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS, "P2: .*")
             .put(Defect.DAMAGE_IS_CONFIRMED_BY_STALE_READ, "P5: .* has no cause")
+            .put(Defect.HEAD_IS_READ_FROM_FOLLOWER, "P4: a client receives .*")
             .put(Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*")
             .put(Defect.EVENT_APPLIED_TWICE, "P1: .*")
             .put(Defect.MISSING_REMOVE, "P[12]: .*")
@@ -70,6 +71,12 @@ class RandomSimulationTest {
         runSeeds(RENAME_SEED_COUNT, false, RandomScenario::withRenamesAfterOut);
     }
 
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesToClientsDuringCommandsAndRestores(boolean hasSpools) {
+        runSeeds(Math.max(1, SEED_COUNT / (hasSpools ? 50 : 8)), hasSpools, RandomScenario::withClients);
+    }
+
     private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
@@ -86,7 +93,7 @@ class RandomSimulationTest {
         }
     }
 
-    /** Random faults rarely undo a chunk's read or fall between the reads of a round, so the scenario tests have the defects that need that. */
+    /** Random faults rarely undo a chunk's read, restore replaced rules or fall between the reads of a round, so the scenario tests have the defects that need that. */
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
@@ -94,6 +101,8 @@ class RandomSimulationTest {
                 "NONE",
                 "REOPEN_IS_NOT_REPORTED",
                 "WORKER_REUSES_EARLIER_READ",
+                "GATEWAY_IGNORES_HOLD",
+                "RECOVERY_IGNORES_CLOCK",
                 "ROUND_IS_NOT_ORDERED",
                 "ROUND_SURVIVES_RECONNECTION",
                 "UNSOUND_EXPECTATION_IS_ACCEPTED"
@@ -115,8 +124,22 @@ class RandomSimulationTest {
         assertThat(computeFinalHead(7)).isEqualTo(computeFinalHead(7)).isNotEqualTo(computeFinalHead(8));
     }
 
+    /** Gateways, coroutines and restores must add no dependency on threads, real time or identity hash codes. */
+    @Test
+    void producesSameLogsForSameSeedWithClients() {
+        LongStream.rangeClosed(1, 10)
+                .parallel()
+                .forEach(seed -> assertThat(computeFinalHead(seed, false, RandomScenario::withClients))
+                        .as("seed=%d", seed)
+                        .isEqualTo(computeFinalHead(seed, false, RandomScenario::withClients)));
+    }
+
     private static StreamHead computeFinalHead(long seed) {
-        return new RandomScenario(seed, Defect.NONE, true)
+        return computeFinalHead(seed, true, UnaryOperator.identity());
+    }
+
+    private static StreamHead computeFinalHead(long seed, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
+        return variant.apply(new RandomScenario(seed, Defect.NONE, hasSpools))
                 .runScenario()
                 .streams
                 .get(0)
@@ -126,6 +149,9 @@ class RandomSimulationTest {
 
     private static UnaryOperator<RandomScenario> selectVariant(Defect defect) {
 
+        if (defect.needsClients()) {
+            return RandomScenario::withClients;
+        }
         if (defect.needsRulesChanges()) {
             return RandomScenario::withRulesChanges;
         }

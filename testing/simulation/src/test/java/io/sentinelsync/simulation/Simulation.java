@@ -7,7 +7,10 @@ import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.scan.WorkerLimits;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.service.SimulatedUpdater;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -33,6 +36,10 @@ final class Simulation {
     final EventLoop loop;
     final ModelSource source;
     final ModelMetadata metadata;
+
+    /** Every change without events. Unlike a stream's checker, it ends no exemption at a rescan or an answer. */
+    final UnreportedChanges unreportedChanges;
+
     final List<ModelSentinelWriter> writers = new ArrayList<>();
     final List<ModelStream> streams = new ArrayList<>();
 
@@ -59,6 +66,7 @@ final class Simulation {
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;
     boolean hasFeatureLevel6 = true;
+    boolean waitsForReloads = true;
     boolean dropsStamps;
     long checkpointLowerBound;
     Defect defect;
@@ -75,8 +83,27 @@ final class Simulation {
             };
         }
         metadata = new ModelMetadata(loop);
+        unreportedChanges = new UnreportedChanges(source);
         writers.add(new ModelSentinelWriter(this));
         writers.add(new ModelSentinelWriter(this));
+    }
+
+    ReplicatorSettings getSettings() {
+        return new ReplicatorSettings(
+                SETTINGS.directory(),
+                SETTINGS.database(),
+                SETTINGS.fetchInterval(),
+                SETTINGS.checkpointInterval(),
+                SETTINGS.keepaliveInterval(),
+                SETTINGS.stallTimeout(),
+                SETTINGS.collectionPollInterval(),
+                waitsForReloads ? SETTINGS.maxReloadWait() : Duration.ZERO,
+                SETTINGS.reloadExemptCollections(),
+                SETTINGS.memoryBytes(),
+                SETTINGS.threadCount(),
+                SETTINGS.scanBytesPerSecond(),
+                SETTINGS.maxLogBytes(),
+                SETTINGS.diskQuotaBytes());
     }
 
     /** Until this is called, every stream reads the source itself. */
@@ -161,7 +188,15 @@ final class Simulation {
 
     /** Tells every stream's checker that the source's last commit changed {@code collection} without events. */
     void exemptCollection(String collection) {
+        unreportedChanges.recordChange(source.getLastCommit(), collection);
         streams.forEach(stream -> stream.checker.exemptCollection(collection));
+    }
+
+    /** The caller is a leader's fetch, which cannot block here, so the metadata's update commits at once. */
+    SentinelEpoch adoptLostCounters(SentinelDocument event) {
+        return new SimulatedUpdater(writers.get(0).store, metadata.createImmediateCopy(), loop::getInstant)
+                .adoptLostCounters(event)
+                .join();
     }
 
     void runUntil(BooleanSupplier condition) {
@@ -187,7 +222,7 @@ final class Simulation {
         }
     }
 
-    private String describeStreams() {
+    String describeStreams() {
         return streams.stream()
                 .map(stream -> "%s %s %s"
                         .formatted(

@@ -15,9 +15,11 @@ final class UnreportedChangeFaults {
     private final ModelSource source;
     private final List<String> collections;
     private final int documentCount;
+    private final Runnable requester;
     private final Queue<Runnable> steps = new ArrayDeque<>();
 
-    UnreportedChangeFaults(Simulation simulation, List<String> collections, int documentCount) {
+    UnreportedChangeFaults(Simulation simulation, List<String> collections, int documentCount, Runnable requester) {
+        this.requester = requester;
         this.simulation = simulation;
         this.collections = collections;
         this.documentCount = documentCount;
@@ -37,7 +39,7 @@ final class UnreportedChangeFaults {
         for (int count = loop.getRandom().nextInt(1, 3); count > 0; count--) {
             steps.add(() -> changeCollection(collection));
             if (loop.drawChance(0.7)) {
-                steps.add(() -> simulation.streams.forEach(ModelStream::requestCheckpoint));
+                steps.add(() -> requester.run());
             }
         }
         scheduleStep();
@@ -49,7 +51,7 @@ final class UnreportedChangeFaults {
             String collection = loop.drawElement(collections);
             steps.add(() -> {
                 simulation.truncateCollection(collection);
-                simulation.streams.forEach(ModelStream::requestCheckpoint);
+                requester.run();
             });
             steps.add(() -> {
                 putDocuments(STAGING_COLLECTION, 0, documentCount);
@@ -127,7 +129,6 @@ final class UnreportedChangeFaults {
     }
 
     private void startResnapshot() {
-        ModelLeader leader = loop.drawElement(simulation.streams).getLeader();
-        leader.runOnLeader(nowNanos -> leader.protocol.requestResnapshot(() -> {}, nowNanos));
+        loop.drawElement(simulation.streams).getLeader().requestResnapshot();
     }
 }

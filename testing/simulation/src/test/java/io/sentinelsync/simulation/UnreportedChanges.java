@@ -20,6 +20,7 @@ import java.util.TreeSet;
  * <ul>
  *   <li>an earlier checkpoint has shown a later version, as it does after the rescan;
  *   <li>the source reports a write of the document, or a discontinuity of its collection;
+ *   <li>a snapshot ends whose scan continued after the change;
  *   <li>the stream answers a request that follows the change;
  *   <li>{@link #MAX_DETECTION_TIME} has passed since every server of the source had the change.
  * </ul>
@@ -63,6 +64,11 @@ final class UnreportedChanges {
         ids.removeIf(
                 id -> Objects.equals(change.parent.findDocument(collection, id), change.findDocument(collection, id)));
         ids.forEach(id -> versions.add(new StaleVersion(new DocumentId(collection, id), change)));
+    }
+
+    /** Adds the changes of {@code other}, for a stream that is restored to a position before them. */
+    void addChanges(UnreportedChanges other) {
+        versions.addAll(other.versions);
     }
 
     /** Returns the documents for which a rescan can log operations that no event has caused. */

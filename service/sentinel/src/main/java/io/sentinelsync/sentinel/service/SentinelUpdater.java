@@ -53,7 +53,7 @@ final class SentinelUpdater {
     private final EventLog eventLog;
     private final OwnershipGuard guard;
     private final CounterClock clock;
-    private final RateLimiter repairLimiter = RateLimiter.create(1);
+    private final BooleanSupplier skipPermits;
     private final Set<Long> epochsBeingReplaced = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> ceilingUpdate = CompletableFuture.completedFuture(true);
     private long lastAcknowledgedCounter;
@@ -66,6 +66,18 @@ final class SentinelUpdater {
 
     SentinelUpdater(
             SentinelStore store, Metadata metadata, EventLog eventLog, OwnershipGuard guard, InstantSource clock) {
+        this(store, metadata, eventLog, guard, clock, RateLimiter.create(1)::tryAcquire);
+    }
+
+    /** {@code skipPermits} returns true at most once a second, which a simulation measures in its virtual time. */
+    SentinelUpdater(
+            SentinelStore store,
+            Metadata metadata,
+            EventLog eventLog,
+            OwnershipGuard guard,
+            InstantSource clock,
+            BooleanSupplier skipPermits) {
+        this.skipPermits = skipPermits;
         this.store = store;
         this.metadata = metadata;
         this.eventLog = eventLog;
@@ -346,7 +358,7 @@ final class SentinelUpdater {
 
     /** Each epoch or fence skips at least one second's worth of counters, so more frequent ones would outrun the clock. */
     private boolean isSkipDue(long nextCounter) {
-        return nextCounter <= clock.getLowerCounter() || repairLimiter.tryAcquire();
+        return nextCounter <= clock.getLowerCounter() || skipPermits.getAsBoolean();
     }
 
     private CompletableFuture<Void> replaceEpoch(UnaryOperator<SentinelEpoch> transition, String reason) {

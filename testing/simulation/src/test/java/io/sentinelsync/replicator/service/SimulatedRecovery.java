@@ -1,0 +1,47 @@
+package io.sentinelsync.replicator.service;
+
+import com.google.common.reflect.Reflection;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.sentinel.SentinelClient;
+import io.sentinelsync.sentinel.StreamFence;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Gives the simulation the package-private {@link RecoveryFence} and {@link CheckpointBounds} of one leader. */
+public final class SimulatedRecovery {
+    private final Metadata metadata;
+    private final RecoveryFence recoveryFence;
+
+    /** {@code membersAgree} is the result of {@link ReplicatedLog#proveLogComplete}, which a restore of all members also passes. */
+    public SimulatedRecovery(
+            Metadata metadata,
+            SentinelClient sentinel,
+            StreamId streamId,
+            BooleanSupplier isUnverified,
+            boolean membersAgree) {
+        this.metadata = metadata;
+        ReplicatedLog log =
+                Reflection.newProxy(ReplicatedLog.class, (proxy, method, arguments) -> switch (method.getName()) {
+                    case "isRecoveryUnverified" -> isUnverified.getAsBoolean();
+                    case "proveLogComplete" -> CompletableFuture.completedFuture(membersAgree);
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+        recoveryFence = new RecoveryFence(metadata, sentinel, log, streamId);
+    }
+
+    public OptionalLong findLowerBoundId(boolean hasObservedBarrier) {
+        return recoveryFence.findLowerBoundId(hasObservedBarrier);
+    }
+
+    public CompletableFuture<?> liftFence(StreamFence fence) {
+        return CheckpointBounds.liftFence(metadata, fence);
+    }
+
+    public CompletableFuture<?> raiseLowerBound(StreamRecord stream) {
+        return CheckpointBounds.raiseLowerBound(metadata, stream);
+    }
+}
