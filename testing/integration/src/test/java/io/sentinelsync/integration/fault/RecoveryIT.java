@@ -124,7 +124,13 @@ class RecoveryIT extends FaultClusterFixture {
             // The client has operations that the restored log lacks, and only the checksum can remove them.
             syncClient.allowChecksumFailure();
         }
+        int checkpointCount = syncClient.getCheckpoints().size();
         startNodes(members);
+
+        await().atMost(TIMEOUT)
+                .until(() -> requestCheckpoint(RULE_SET, USER_ID).join().body().contains("RULES_OUTDATED"));
+        assertThat(syncClient.getCheckpoints()).hasSize(checkpointCount);
+        cluster.getAdmin().confirmRestore(RULE_SET);
         assertThat(confirmEdit().id()).isGreaterThan(last.id());
         assertThat(syncClient.getCheckpoints().stream().map(Checkpoint::id).toList())
                 .isSorted();
