@@ -178,6 +178,35 @@ class ReloadTest extends ScenarioTestBase {
         assertThat(countRemovals()).isZero();
     }
 
+    /** Five keys are too few for the tolerance of an incomplete reload, so each one must be counted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsEveryRestoredKey(boolean changesLeader) {
+        IntStream.range(5, DOCUMENT_COUNT).forEach(id -> source.deleteDocument(ORDERS, id));
+        settleStream();
+
+        dropCollection(ORDERS);
+        loadOrders(0, 2, FIRST_OWNER);
+        insertRepeatedly(UNSELECTED_OWNER);
+        loop.runFor(Duration.ofSeconds(2));
+        loadOrders(2, 3, FIRST_OWNER);
+        if (changesLeader) {
+            changeLeader();
+        }
+
+        assertAnsweredWithin(MAX_DROP_DELAY);
+    }
+
+    @Test
+    void endsWaitWhenApplicationResumesAfterReloadThatLacksSomeKeys() {
+        dropCollection(ORDERS);
+        loadOrders(0, DOCUMENT_COUNT - 5, FIRST_OWNER);
+        insertRepeatedly(UNSELECTED_OWNER);
+
+        assertAnsweredWithin(LOAD_INTERVAL.multipliedBy(DOCUMENT_COUNT).plus(MAX_DROP_DELAY));
+        assertThat(countRemovals()).isEqualTo(5);
+    }
+
     @Test
     void boundsWaitWhenOneCollectionIsReloadedForever() {
         for (int count = 0; count < 6 && !hasCompletedSnapshot(); count++) {

@@ -216,6 +216,7 @@ final class CatalogMonitor {
                 || (catalog.hasIdentity(collection)
                         && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null))) {
             markReplaced(collection);
+            reloads.observeRepeatedInsert(collection);
         }
     }
 

@@ -29,6 +29,11 @@ final class CollectionReload {
     /** How many documents too many the source's statistics can show for a collection that has had only a few inserts. */
     private static final int MAX_ESTIMATE_ERROR = 1000;
 
+    /** A dump lacks the latest documents, and a stream that loses its position misses some inserts. */
+    private static final double MIN_RESTORED_FRACTION = 0.9;
+
+    private static final long NO_SAMPLE = -1;
+
     private final String collection;
     private final IndexOverlay index;
     private final InsertRates rates;
@@ -39,6 +44,11 @@ final class CollectionReload {
     private String identity;
     private long loadedCount;
     private long restoredCount;
+    private long sampledRestoredCount = NO_SAMPLE;
+    private long firstSampleNanos;
+
+    /** When a sample last had further restored keys. */
+    private long lastRestoreNanos;
 
     /** The source's estimate of the collection's size when a poll of this leader found it REPLACED. */
     private long listedDocumentCount = Long.MAX_VALUE;
@@ -99,6 +109,7 @@ final class CollectionReload {
     }
 
     void clearSamples() {
+        sampledRestoredCount = NO_SAMPLE;
         inserts.clearSamples();
         restores.clearSamples();
     }
@@ -106,6 +117,11 @@ final class CollectionReload {
     /** Call it when a barrier arrives that the stream requested at {@code requestNanos}, after the last poll that showed a drop. */
     Verdict addSample(long requestNanos, long nowNanos) {
         long insertCount = rates.getUnconfirmedCount(collection);
+        if (sampledRestoredCount != restoredCount) {
+            firstSampleNanos = sampledRestoredCount == NO_SAMPLE ? nowNanos : firstSampleNanos;
+            sampledRestoredCount = restoredCount;
+            lastRestoreNanos = nowNanos;
+        }
         inserts.addSample(insertCount, requestNanos, nowNanos);
         restores.addSample(restoredCount, requestNanos, nowNanos);
         if (phase == Phase.REPLACED) {
@@ -123,15 +139,23 @@ final class CollectionReload {
         boolean isLoading = phase != Phase.REPLACED
                 && (inserts.showsLoad((double) rates.getUsualPerSecond(collection))
                         || restores.showsLoad(InsertRates.MIN_PER_SECOND));
-        if (inserts.hasFullWindow() && (!isLoading || isRefilled())) {
+        if (inserts.hasFullWindow() && (!isLoading || isRefilled(nowNanos))) {
             return Verdict.ENDED;
         }
         return isLoading ? Verdict.LOADING : Verdict.UNDECIDED;
     }
 
     /** Returns whether further inserts restore nothing. This ends the wait for an application that was idle before the drop. */
-    private boolean isRefilled() {
-        return hasAtMostKeys(Math.max(restoredCount, restores.showsLoad(0) ? 0 : loadedCount / MAX_SIZE_FACTOR));
+    private boolean isRefilled(long nowNanos) {
+        long maxIndexedCount = restoredCount;
+        if (!restores.showsLoad(0)) {
+            maxIndexedCount = Math.max(maxIndexedCount, loadedCount / MAX_SIZE_FACTOR);
+            // Rules can select few documents, so the pause between two restored keys must be long for this load.
+            if (nowNanos - lastRestoreNanos >= lastRestoreNanos - firstSampleNanos) {
+                maxIndexedCount = Math.max(maxIndexedCount, (long) (restoredCount / MIN_RESTORED_FRACTION));
+            }
+        }
+        return hasAtMostKeys(maxIndexedCount);
     }
 
     /** Returns whether the index is known to have at most {@code maxCount} keys of the collection. It reads each key once. */

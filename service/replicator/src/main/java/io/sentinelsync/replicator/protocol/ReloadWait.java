@@ -62,6 +62,9 @@ final class ReloadWait {
     private long sampleBarrierIndex = NO_BARRIER;
     private long sampleRequestNanos;
 
+    /** The collection whose repeated insert causes the next call of {@link #postponeScans}. */
+    private @Nullable String restoredCollection;
+
     /** When the last sample of the current wait arrived, or null before the first. */
     private @Nullable Long lastSampleNanos;
 
@@ -88,6 +91,11 @@ final class ReloadWait {
         isEnded = logged.isEnded();
     }
 
+    /** Reports an insert of an indexed key that starts a rescan. On a source without drop events, it can be the first of a reload. */
+    void observeRepeatedInsert(String collection) {
+        restoredCollection = collection;
+    }
+
     /** Reports collections, with their recorded {@code identities}, that a drop can have changed. Call it before their snapshot begins. */
     void postponeScans(Map<String, String> identities) {
         if (sequencer.getState() == StreamState.STREAMING) {
@@ -99,12 +107,16 @@ final class ReloadWait {
         }
         isChanged = true;
         identities.forEach((collection, identity) -> {
-            var reload =
-                    new CollectionReload(new PostponedScan(collection, Phase.UNLISTED, identity, 0, 0), index, rates);
+            long restoredCount = collection.equals(restoredCollection) ? 1 : 0;
+            var reload = new CollectionReload(
+                    new PostponedScan(collection, Phase.UNLISTED, identity, restoredCount, restoredCount),
+                    index,
+                    rates);
             if (!isEnded && settings.waitsForReload(collection) && !reload.hasAtMostKeys(0)) {
                 reloads.put(collection, reload);
             }
         });
+        restoredCollection = null;
     }
 
     /** Reports that the stream has lost its position, and so misses events. */
@@ -121,6 +133,8 @@ final class ReloadWait {
             rates.observeInsert(document.collection());
             if (reload != null) {
                 reload.observeInsert(document);
+                // The next entry's position covers the insert, so a new leader would not count it.
+                isChanged = true;
             }
         }
         return reload != null;
