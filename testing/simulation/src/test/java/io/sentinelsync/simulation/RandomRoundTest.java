@@ -1,0 +1,126 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Bursts of writes, requests and changes without events on so few keys, and so close together, that they fall between the steps
+ * of rounds and checks. The faults of {@link RandomSimulationTest} are too far apart for that.
+ */
+class RandomRoundTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000) / 10;
+    private static final int SEEDS_PER_DEFECT = 200;
+
+    @ParameterizedTest(name = "hasFeatureLevel6={0}")
+    @ValueSource(booleans = {false, true})
+    void answersNoRequestEarly(boolean hasFeatureLevel6) {
+        assertThat(findFailures(
+                                LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                                        .parallel(),
+                                Defect.NONE,
+                                hasFeatureLevel6)
+                        .toList())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ROUND_IS_NOT_ORDERED", "UNSOUND_EXPECTATION_IS_ACCEPTED"})
+    void findsIntroducedDefect(Defect defect) {
+        assertThat(findFailures(LongStream.rangeClosed(1, SEEDS_PER_DEFECT), defect, true)
+                        .filter(failure -> failure.matches("seed=.*P3: .* lacks the unreported change .*"))
+                        .findFirst())
+                .isPresent();
+    }
+
+    private static Stream<String> findFailures(LongStream seeds, Defect defect, boolean hasFeatureLevel6) {
+        return seeds.mapToObj(seed -> {
+                    var simulation = new Simulation(seed, defect);
+                    simulation.hasFeatureLevel6 = hasFeatureLevel6;
+                    Throwable failure = catchThrowable(new Bursts(simulation)::runBursts);
+                    simulation.loop.coroutines.cancelCoroutines();
+                    return failure == null ? null : "seed=%d: %s".formatted(seed, failure);
+                })
+                .filter(Objects::nonNull);
+    }
+
+    private static final class Bursts {
+        private static final List<String> COLLECTIONS = List.of("orders", "parts");
+        private static final String STAGING = "staging";
+        private static final int KEY_COUNT = 3;
+        private static final int BURST_COUNT = 10;
+
+        private final Simulation simulation;
+        private final EventLoop loop;
+        private final ModelSource source;
+
+        Bursts(Simulation simulation) {
+            this.simulation = simulation;
+            loop = simulation.loop;
+            source = simulation.source;
+        }
+
+        void runBursts() {
+            source.maxReadLagCommits = loop.drawElement(List.of(0, 0, 5));
+            simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.05));
+            simulation.addStream(ModelDocument.ALL_OWNERS);
+            for (int burst = 0; burst < BURST_COUNT; burst++) {
+                String collection = loop.drawElement(COLLECTIONS);
+                for (int count = loop.getRandom().nextInt(1, 6); count > 0; count--) {
+                    writeDocument(collection);
+                }
+                simulation.awaitConvergence();
+                loop.runFor(loop.drawDuration(1500));
+                // A held cursor lets the source run ahead of the stream's expectation.
+                source.holdsCursors = loop.drawChance(0.3);
+                for (int count = loop.getRandom().nextInt(3, 10); count > 0; count--) {
+                    runStep(collection);
+                    loop.runFor(loop.drawDuration(loop.drawChance(0.8) ? 3 : 30));
+                }
+                source.holdsCursors = false;
+                simulation.awaitConvergence();
+            }
+        }
+
+        private void runStep(String collection) {
+            Runnable request = () -> simulation.streams.forEach(ModelStream::requestCheckpoint);
+            List<Runnable> steps = List.of(
+                    () -> writeDocument(collection),
+                    () -> writeDocument(collection),
+                    () -> writeDocument(collection),
+                    request,
+                    () -> {
+                        simulation.truncateCollection(collection);
+                        request.run();
+                    },
+                    () -> renameOver(collection));
+            loop.drawElement(steps).run();
+        }
+
+        private void writeDocument(String collection) {
+            int id = loop.getRandom().nextInt(KEY_COUNT);
+            if (loop.drawChance(0.4)) {
+                source.deleteDocument(collection, id);
+            } else {
+                source.putDocument(collection, id, 1, false);
+            }
+        }
+
+        /** The renamed collection is from outside the rules, so the stream has had no event of it. */
+        private void renameOver(String collection) {
+            for (int id = loop.getRandom().nextInt(2); id < KEY_COUNT; id++) {
+                source.putDocument(STAGING, id, 1, false);
+                source.getLastCommit().dataEvent = null;
+            }
+            simulation.moveCollectionSilently(STAGING, collection);
+        }
+    }
+}
