@@ -25,6 +25,11 @@ The options below were compared by reasoning and by the named tests, not by meas
 
 A restore of an export marks nothing as pending, because it only adds rule sets. Otherwise a second restore of the same export would be held.
 
+## Found by an independent model tester
+
+- A gateway that kept running while the other nodes were restored served a lower checkpoint. It dropped its verification only when the rules or membership generation decreased, and
+  [`progressGeneration`](bug-old-disks-lower-checkpoints.md) had been added beside those. `AllGenerations` now has all three, also in a peer's report (`refusesClientsOfRunningNodeWhoseClusterHasLostOnlyProgress`).
+
 ## Cost
 
 - A bump has up to 55 more bytes and no further round trip (`readsSentinelForNoBumpOnceVerified`). A writer reads the sentinel once before its first bump.

@@ -44,7 +44,7 @@ public final class SentinelGenerations {
     }
 
     /** Returns the progress generation of {@code sentinel}, or 0 if it is absent or damaged. */
-    static long readProgress(@Nullable Bytes sentinel) {
+    public static long readProgress(@Nullable Bytes sentinel) {
         return sentinel == null ? 0 : readIfValid(RawBson.wrapDocument(sentinel), PROGRESS_GENERATION_FIELD);
     }
 

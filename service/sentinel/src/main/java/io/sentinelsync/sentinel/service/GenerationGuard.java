@@ -36,7 +36,7 @@ final class GenerationGuard {
 
     /** The highest generations of the metadata since it was verified, or null if it is not verified. */
     @GuardedBy("this")
-    private @Nullable Generations verifiedGenerations;
+    private @Nullable AllGenerations verifiedGenerations;
 
     /** Below feature level 6, no peer can report its verification, so a node serves clients even if its own fails. */
     @GuardedBy("this")
@@ -57,8 +57,8 @@ final class GenerationGuard {
     }
 
     /** Returns the generations of this node's copy of the metadata, if it is verified. */
-    synchronized Optional<Generations> findVerifiedGenerations() {
-        Generations current = Generations.readFrom(metadata.getView());
+    synchronized Optional<AllGenerations> findVerifiedGenerations() {
+        AllGenerations current = AllGenerations.readFrom(metadata.getView());
         // A gateway can keep running while the nodes that hold the metadata are restored.
         verifiedGenerations = verifiedGenerations != null && current.isAtLeast(verifiedGenerations) ? current : null;
         return findRefusal().isPresent() ? Optional.empty() : Optional.ofNullable(verifiedGenerations);
@@ -101,7 +101,7 @@ final class GenerationGuard {
         if (!mayServe || refusal.isPresent()) {
             return refusal.or(() -> Optional.of(createUnverifiedError()));
         }
-        if (Generations.readFrom(view).equals(verifiedGenerations)
+        if (AllGenerations.readFrom(view).equals(verifiedGenerations)
                 && view.list(RuleSetRecord.TABLE).stream()
                         .allMatch(routing ->
                                 RulesHold.findActive(view, routing.name()).isEmpty())) {
@@ -136,7 +136,7 @@ final class GenerationGuard {
         }
         boolean isNewCluster = SentinelEpoch.readFrom(compared).epoch() == 0;
         if (isNewCluster || SentinelDocument.parse(sentinel) instanceof SentinelDocument) {
-            acceptIfCurrent(compared, recorded);
+            acceptIfCurrent(compared, new AllGenerations(recorded, SentinelGenerations.readProgress(sentinel)));
         }
     }
 
@@ -147,7 +147,7 @@ final class GenerationGuard {
     }
 
     /** Verifies the metadata if it has reached the generations that a peer has verified. */
-    CompletableFuture<?> acceptPeerVerification(Generations peerGenerations) {
+    CompletableFuture<?> acceptPeerVerification(AllGenerations peerGenerations) {
         return metadata.readLatest().thenAccept(latest -> acceptIfCurrent(latest, peerGenerations));
     }
 
@@ -260,8 +260,8 @@ final class GenerationGuard {
         return missedMembership;
     }
 
-    private synchronized void acceptIfCurrent(MetadataView compared, Generations required) {
-        Generations generations = Generations.readFrom(compared);
+    private synchronized void acceptIfCurrent(MetadataView compared, AllGenerations required) {
+        AllGenerations generations = AllGenerations.readFrom(compared);
         if (generations.isAtLeast(required) && !isVerified()) {
             verifiedGenerations = generations;
         }

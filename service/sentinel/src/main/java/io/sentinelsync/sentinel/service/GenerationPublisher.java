@@ -36,16 +36,21 @@ final class GenerationPublisher {
     private static final int FORMAT_VERSION = 1;
 
     /** Returns the generations that the node has verified, and fails if it has not. Needs feature level 6. */
-    private static final RpcMethod<Boolean, Generations> READ_VERIFIED = new RpcMethod<>(
+    private static final RpcMethod<Boolean, AllGenerations> READ_VERIFIED = new RpcMethod<>(
             "sentinel.readVerifiedGenerations",
             TrafficClass.CONTROL,
             RpcMethod.ACKNOWLEDGEMENT,
             new Codec<>(
                     (generations, writer) -> writer.writeByte(FORMAT_VERSION)
-                            .writeVarLong(generations.rules())
-                            .writeVarLong(generations.membership()),
-                    reader -> new Generations(
-                            reader.checkVersion("generations", FORMAT_VERSION).readVarLong(), reader.readVarLong())));
+                            .writeVarLong(generations.changes().rules())
+                            .writeVarLong(generations.changes().membership())
+                            .writeVarLong(generations.progress()),
+                    reader -> new AllGenerations(
+                            new Generations(
+                                    reader.checkVersion("generations", FORMAT_VERSION)
+                                            .readVarLong(),
+                                    reader.readVarLong()),
+                            reader.readVarLong())));
 
     /** Completes when the node has written a bump with every change that preceded the call. Needs feature level 6. */
     private static final RpcMethod<Boolean, Boolean> WRITE_GENERATIONS = new RpcMethod<>(

@@ -219,13 +219,36 @@ class GenerationGuardTest {
     }
 
     @Test
+    void refusesClientsOfRunningNodeWhoseClusterHasLostOnlyProgress() {
+        original.metadata.update(ProgressGeneration::incrementGeneration);
+        long lostId = original.writeBump().getCheckpointId();
+        assertThat(original.findRefusalCode("north")).isNull();
+
+        original.metadata.restoreBackup(backup);
+
+        assertThat(original.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
+        await().until(() -> {
+            original.guard.refreshState();
+            return original.findRefusalCode("north") == null;
+        });
+        assertThat(original.getLowerBound()).isEqualTo(lostId);
+    }
+
+    @Test
     void acceptsPeersVerificationOnlyForMetadataThatHasReachedIt() {
         Node restored = startFromBackup();
 
-        restored.generations.acceptPeerVerification(new Generations(2, 0)).join();
+        restored.generations
+                .acceptPeerVerification(new AllGenerations(new Generations(2, 0), 0))
+                .join();
+        restored.generations
+                .acceptPeerVerification(new AllGenerations(new Generations(1, 0), 1))
+                .join();
         assertThat(restored.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
 
-        restored.generations.acceptPeerVerification(new Generations(1, 0)).join();
+        restored.generations
+                .acceptPeerVerification(new AllGenerations(new Generations(1, 0), 0))
+                .join();
         assertThat(restored.findRefusalCode("north")).isNull();
     }
 
