@@ -29,3 +29,9 @@ Two field names that would become equal still reject the document. A request's p
 
 The scan waits for feature level 6, because a scan worker of 0.5.0 would reject the documents again. At level 5 the result for a written document depends on which
 release evaluates it: it is either delivered or listed as rejected, and both are formats that 0.5.0 reads.
+
+## The resume digest
+
+The first version overlooked that a rejected document counts as a deletion in the digest of a resume position. An independent model tester upgraded a cluster while a tenth of the writes had invalid UTF-8,
+and two of three runs re-snapshotted with `RESUME_MISMATCH`. A document in which the rules read invalid UTF-8 now has the digest of a rejected one, at every level, because a paused stream keeps its position through the upgrade.
+So a replay verifies only that document's key, as before. `RejectedDocumentDigestTest.sharesPositionWithReleaseThatRejectsInvalidUtf8` fails without the fix.

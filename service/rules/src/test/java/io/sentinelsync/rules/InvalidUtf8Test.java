@@ -58,6 +58,22 @@ class InvalidUtf8Test {
         assertThat(storedIds).doesNotHaveDuplicates();
     }
 
+    /** The expected value is whether release 0.5.0 rejects the document. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT a FROM t                          | {a: 'x~'}                | true
+            SELECT * FROM t                          | {'a~': 1}                | true
+            SELECT a FROM t                          | {a: [{b: 'x~'}]}         | true
+            SELECT length(a) AS v FROM t             | {a: 'x~'}                | true
+            SELECT b FROM t WHERE a ->> 'c' = 1      | {a: {c: 1, d: 'x~'}}     | true
+            SELECT b FROM t WHERE a = auth.user_id() | {a: 'x~'}                | true
+            SELECT b FROM t                          | {a: 'x~', b: 'y'}        | false
+            SELECT * FROM t WHERE a != ''            | {a: '\uFFFD', b: ['\u00e9']} | false
+            """)
+    void marksRowsOfDocumentInWhichItReadsInvalidUtf8(String query, String document, boolean isExpected) {
+        assertThat(evaluateRow(query, document).hasInvalidSource()).isEqualTo(isExpected);
+    }
+
     @Test
     void givesEachUserOnlyRowsWithExactlyItsKey() {
         var fixture = new RulesFixture(formatStream("SELECT _id AS id FROM t WHERE auth.user_id() IN t.owners"));

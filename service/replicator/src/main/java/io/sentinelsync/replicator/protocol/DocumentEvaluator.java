@@ -154,7 +154,14 @@ public final class DocumentEvaluator {
             }
             List<Row> rows = encodeRows(bucketRows, Long.toUnsignedString(keyHash, 32), rowCompression);
             long contentHash = combineHashes(keyHash, bson.computeHash());
-            return new EvaluatedDocument(collection, indexKey, rows, IndexRecords.encodeRows(rows), contentHash);
+            return new EvaluatedDocument(
+                    collection,
+                    indexKey,
+                    rows,
+                    IndexRecords.encodeRows(rows),
+                    contentHash,
+                    false,
+                    bucketRows.get(0).hasInvalidSource());
         } catch (ServiceException e) {
             if (!ServiceException.hasCode(e, RulesError.DOCUMENT_REJECTED)) {
                 throw e;

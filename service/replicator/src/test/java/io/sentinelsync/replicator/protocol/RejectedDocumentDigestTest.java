@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Bytes;
@@ -53,6 +54,24 @@ class RejectedDocumentDigestTest {
 
         assertThat(observeChange(tracker, rejected)).isEqualTo(Action.DISCARD);
         assertThat(tracker.getPosition()).isEqualTo(applyRejectedDocument()).isNotEqualTo(logged);
+    }
+
+    @Test
+    void sharesPositionWithReleaseThatRejectsInvalidUtf8() {
+        String valid = new String(
+                RawBson.encodeDocument(
+                                BsonDocument.parse("{_id: 1, details: {kind: 'repair', note: '~'}, status: 'open'}"))
+                        .toArray(),
+                ISO_8859_1);
+        EvaluatedDocument delivered = evaluator.evaluateDocument(
+                "orders", KEY, Bytes.wrap(valid.replace('~', (char) 0xE9).getBytes(ISO_8859_1)));
+        assertThat(delivered.rows()).hasSize(1);
+
+        assertThat(observeChange(resumeAt(applyRejectedDocument()), delivered.asInsert()))
+                .isEqualTo(Action.DISCARD);
+        PositionTracker tracker = resumeAt(new ResumePosition(TOKEN, SENTINEL.getId(), 0, 0));
+        observeChange(tracker, delivered);
+        assertThat(tracker.getPosition()).isEqualTo(applyRejectedDocument());
     }
 
     @Test

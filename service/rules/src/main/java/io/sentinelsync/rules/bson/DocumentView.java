@@ -3,6 +3,7 @@ package io.sentinelsync.rules.bson;
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.value.EvaluationException;
+import io.sentinelsync.rules.value.InvalidUtf8;
 import io.sentinelsync.rules.value.JsonOutput;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -23,6 +24,7 @@ public final class DocumentView {
 
     private final @Nullable Object[] decodedValues;
     private int scannedEnd;
+    private boolean hasReadInvalidUtf8;
 
     public DocumentView(String collection, Bytes document, FieldTable fields, BsonTranscoder transcoder) {
         this.collection = collection;
@@ -43,6 +45,11 @@ public final class DocumentView {
         return document.length();
     }
 
+    /** Returns whether a value or name that was decoded or written so far has invalid UTF-8. */
+    public boolean hasReadInvalidUtf8() {
+        return hasReadInvalidUtf8;
+    }
+
     public boolean hasField(int slot) {
         return seekField(slot);
     }
@@ -55,6 +62,7 @@ public final class DocumentView {
     public @Nullable Object getValue(int slot) {
         if (decodedValues[slot] == null && seekField(slot)) {
             decodedValues[slot] = transcoder.decodeValue(cursor);
+            hasReadInvalidUtf8 |= decodedValues[slot] instanceof String text && InvalidUtf8.hasMarker(text);
         }
         return decodedValues[slot];
     }
@@ -71,6 +79,7 @@ public final class DocumentView {
     public void writeValue(int slot, JsonOutput output) {
         seekField(slot);
         transcoder.writeColumn(cursor, output);
+        hasReadInvalidUtf8 |= output.hasInvalidBytes();
     }
 
     /** Writes {@code "name":value,} for every field except blobs and {@code excludedSlots}. */
@@ -87,6 +96,7 @@ public final class DocumentView {
                 output.writeByte(',');
             }
         }
+        hasReadInvalidUtf8 |= output.hasInvalidBytes();
         if (!hasValidNames) {
             BsonTranscoder.checkDistinctNames(new BsonScanner(document, DocumentView::createMalformedError));
         }

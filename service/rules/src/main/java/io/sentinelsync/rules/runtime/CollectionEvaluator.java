@@ -65,6 +65,9 @@ public final class CollectionEvaluator {
                     rows.add(createRow(source, tuples.get(i), document, encodedRows));
                 }
             }
+            if (document.hasReadInvalidUtf8()) {
+                rows.replaceAll(row -> new BucketRow(row.bucket(), row.table(), row.id(), row.data(), true));
+            }
             return rows.size() < 2 ? rows : removeDuplicates(rows);
         } catch (EvaluationException e) {
             String rule = currentSource == null

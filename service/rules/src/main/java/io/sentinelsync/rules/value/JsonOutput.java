@@ -100,6 +100,10 @@ public final class JsonOutput {
         return isValid;
     }
 
+    public boolean hasInvalidBytes() {
+        return hasInvalidBytes;
+    }
+
     public void beginEmbeddedJson() {
         writeByte('"');
         isEmbedded = true;
