@@ -71,7 +71,12 @@ public record SentinelEpoch(
 
     /** Returns the record after a report of damage in {@code damagedEpoch}. Only the first report changes it. */
     public SentinelEpoch applyDamage(long damagedEpoch) {
-        return damagedEpoch == epoch && epoch != 0 ? createSuccessor(0, 0) : this;
+        return applyDamage(damagedEpoch, 0);
+    }
+
+    /** Like {@link #applyDamage(long)}, with a successor whose counters are also above {@code usedCounter}. */
+    public SentinelEpoch applyDamage(long damagedEpoch, long usedCounter) {
+        return damagedEpoch == epoch && epoch != 0 ? createSuccessor(0, usedCounter) : this;
     }
 
     /** Returns the record after the sentinel was written with {@code writtenEpoch}. */

@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import io.sentinelsync.control.migration.Migration;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.ClockCounter;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -136,6 +137,9 @@ final class ClusterFaults {
             sourceBackup = simulation.source.getLastCommit();
             return;
         }
+        if (!keepsSentinel && isCounterAheadOfClock()) {
+            return;
+        }
         hasRestoredNodes = true;
         List<Runnable> sourceFaults = List.of(() -> {}, this::restoreSource, simulation.source::deleteSentinel);
         Runnable sourceFault = keepsSentinel ? sourceFaults.get(0) : loop.drawElement(sourceFaults);
@@ -148,6 +152,15 @@ final class ClusterFaults {
             }
         }
         backup = null;
+    }
+
+    /**
+     * A repair continues above a forged counter. If the disks and the sentinel are then both lost, only the clients know that counter, so
+     * P4 assumes that this does not happen.
+     */
+    private boolean isCounterAheadOfClock() {
+        return simulation.metadata.getLatestEpoch().firstCounter()
+                > ClockCounter.fromInstant(loop.getInstant().plusSeconds(60));
     }
 
     /** Another restore can have undone the commit of the backup already. */

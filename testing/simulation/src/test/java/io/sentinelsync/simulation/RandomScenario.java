@@ -97,11 +97,6 @@ final class RandomScenario {
         simulation.limits = new ResourceLimits(200L << random.nextInt(8), 4000L << random.nextInt(4));
         simulation.workerLimits = new WorkerLimits(
                 4000L << random.nextInt(4), 1 + random.nextInt(4), loop.drawElement(List.of(0L, 0L, 10_000L)));
-        // Some clusters stay at feature level 1, and some leave it during the run.
-        simulation.sharesScans = loop.drawChance(0.8);
-        loop.scheduleTask(loop.drawDuration(20_000), () -> simulation.sharesScans = true);
-        simulation.chainsReads = simulation.sharesScans && loop.drawChance(0.8);
-        loop.scheduleTask(Duration.ofSeconds(20), () -> simulation.chainsReads = true);
         // A quarter of the clusters reach feature level 6, and with it rounds, only late in the run.
         simulation.hasFeatureLevel6 = seed % 4 != 0;
         loop.scheduleTask(FAULT_PHASE.multipliedBy(3).dividedBy(4), () -> simulation.hasFeatureLevel6 = true);

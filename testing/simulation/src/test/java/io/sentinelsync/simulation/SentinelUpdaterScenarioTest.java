@@ -2,7 +2,11 @@ package io.sentinelsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
@@ -98,6 +102,23 @@ class SentinelUpdaterScenarioTest extends ScenarioTestBase {
         }
 
         assertThat(SentinelDocument.parse(source.getLastCommit().sentinel)).isInstanceOf(SentinelDocument.class);
+    }
+
+    /** Restored nodes take such a bound from the sentinel, which can then be lost before a repair has continued above it. */
+    @Test
+    void repairsSentinelAboveLowerBoundThatIsAheadOfClock() {
+        long lowerBound = CheckpointIds.fromCounter(
+                ClockCounter.fromInstant(loop.getInstant().plus(Duration.ofDays(365))));
+        simulation.metadata.commitUpdate((metadata, changes) -> changes.put(
+                RuleSetRecord.TABLE.getKey(Simulation.RULE_SET),
+                new RuleSetRecord(
+                        Simulation.RULE_SET, TokenPolicy.ofAudience("app"), stream.id, null, 0, 0, lowerBound)));
+        simulation.checkpointLowerBound = lowerBound;
+        loop.runFor(Duration.ofSeconds(1));
+
+        simulation.awaitConvergence();
+
+        assertThat(stream.getProgress().checkpointId()).isGreaterThan(lowerBound);
     }
 
     private void bumpWithBothWriters(int count) {

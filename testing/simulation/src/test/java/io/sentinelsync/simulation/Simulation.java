@@ -57,10 +57,6 @@ final class Simulation {
 
     WorkerLimits workerLimits = new WorkerLimits(4000, 2, 0);
 
-    /** Whether the cluster is at feature level 2. */
-    boolean sharesScans = true;
-
-    boolean chainsReads = true;
     long lastReadId;
 
     Duration chunkDelay = Duration.ZERO;

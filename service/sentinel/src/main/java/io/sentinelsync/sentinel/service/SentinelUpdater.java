@@ -6,6 +6,7 @@ import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.ProgressGeneration;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
@@ -204,15 +205,23 @@ final class SentinelUpdater {
                 || !epochsBeingReplaced.add(epoch)) {
             return;
         }
-        Futures.onCompletion(replaceEpoch(latest -> latest.applyDamage(epoch), reason), (result, failure) -> {
-            epochsBeingReplaced.remove(epoch);
-            if (failure != null) {
-                LOG.warn(
-                        "Cannot replace the damaged sentinel epoch={}; the stream will report it again.",
-                        epoch,
-                        failure);
-            }
-        });
+        // A stream reports each barrier below its rule set's lower bound as damage. After a restore of the nodes, that
+        // bound can be
+        // from a sentinel which this metadata never issued, so an epoch that only follows the ceiling would be reported
+        // again.
+        long boundCounter = metadata.getView().list(RuleSetRecord.TABLE).stream()
+                .mapToLong(ruleSet -> RepairPlanner.adoptValue(CheckpointIds.toCounter(ruleSet.checkpointLowerBound())))
+                .reduce(0, Math::max);
+        Futures.onCompletion(
+                replaceEpoch(latest -> latest.applyDamage(epoch, boundCounter), reason), (result, failure) -> {
+                    epochsBeingReplaced.remove(epoch);
+                    if (failure != null) {
+                        LOG.warn(
+                                "Cannot replace the damaged sentinel epoch={}; the stream will report it again.",
+                                epoch,
+                                failure);
+                    }
+                });
     }
 
     /**
