@@ -182,6 +182,7 @@ final class ModelStream implements IndexReader {
         entry.indexChanges().forEach(locations::applyChange);
         boolean dropsRules =
                 !next.head().rules().isChanging() && state.head().rules().isChanging();
+        StreamProgress previousProgress = state.progress();
         state = next;
         if (dropsRules) {
             simulation.spools.forEach(ModelSpool::sendMetadata);
@@ -193,6 +194,11 @@ final class ModelStream implements IndexReader {
             checker.recordPendingScan(next.progress().highestCounter());
         }
         checker.checkEntry(entry.toFeedEntry(next.head()), next.progress());
+        ChangeCountChecker.checkEntry(
+                simulation.source,
+                revisions.get(next.progress().rules().applied()).collections(),
+                previousProgress,
+                next.progress());
         entryListener.accept(entry.toFeedEntry(next.head()));
         return true;
     }
@@ -203,8 +209,8 @@ final class ModelStream implements IndexReader {
     }
 
     @Override
-    public boolean isKnownUnmoved(Bytes key, Bytes record) {
-        return locations.hasSameLocations(key, record);
+    public boolean isKnownUpdateInPlace(Bytes key, Bytes record) {
+        return locations.isUpdateInPlace(key, record);
     }
 
     @Override

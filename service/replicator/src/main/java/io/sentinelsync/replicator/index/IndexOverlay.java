@@ -39,7 +39,7 @@ public final class IndexOverlay {
 
         /** Reads the value that {@code nextRecord} will replace, if that is likely to be needed. */
         public void readValue(Bytes key, @Nullable Bytes nextRecord) {
-            if (isTruncated() || appliedIndex.isKnownUnmoved(key, nextRecord)) {
+            if (isTruncated() || appliedIndex.isKnownUpdateInPlace(key, nextRecord)) {
                 return;
             }
             Bytes value = appliedIndex.readValue(key);
@@ -158,10 +158,10 @@ public final class IndexOverlay {
         this.appliedIndex = appliedIndex;
     }
 
-    /** Returns whether {@code key} is known, without a read, to have rows at the locations of {@code record}. */
-    public boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
+    /** Returns whether {@code key} is known, without a read, to have other rows at the locations of {@code record}. */
+    public boolean isKnownUpdateInPlace(Bytes key, @Nullable Bytes record) {
         // For a key with a pending change, readValue needs no read either.
-        return !pendingChanges.containsKey(key) && appliedIndex.isKnownUnmoved(key, record);
+        return !pendingChanges.containsKey(key) && appliedIndex.isKnownUpdateInPlace(key, record);
     }
 
     public @Nullable Bytes readValue(Bytes key) {

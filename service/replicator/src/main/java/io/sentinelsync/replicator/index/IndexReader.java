@@ -12,8 +12,8 @@ public interface IndexReader {
     @Nullable
     Bytes readValue(Bytes key);
 
-    /** Returns true only if the record of {@code key} has the row locations of {@code record}. Reads no file, so false is always allowed. */
-    default boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
+    /** Returns true only if the record of {@code key} has the row locations of {@code record}, and other content. Reads no file, so false is always allowed. */
+    default boolean isKnownUpdateInPlace(Bytes key, @Nullable Bytes record) {
         return false;
     }
 

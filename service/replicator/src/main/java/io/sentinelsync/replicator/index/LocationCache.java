@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * needs no index read. A general cache would take ten times that, in objects that the garbage collector must trace.
  *
  * <p>A key's hash selects a set of slots, most recent first. A slot holds an 8-bit tag of the key, unique in its set,
- * and a 56-bit hash of key and locations. One thread writes the cache. Another thread can rely on a
+ * a 52-bit hash of key and locations, and a 4-bit hash of the rows' content. One in 16 updates therefore reads the index to learn that it
+ * has changed a row. One thread writes the cache. Another thread can rely on a
  * result if the last write of that key happened before its call: a concurrent write of another key only moves or evicts
  * whole slots.
  */
@@ -19,6 +20,7 @@ public final class LocationCache {
     private static final int SET_SIZE = 4;
     private static final int INITIAL_SLOT_COUNT = 16;
     private static final long TAG_MASK = 0xFFL << 56;
+    private static final long CONTENT_MASK = 0xF;
 
     private final Hasher64 hasher;
     private volatile long[] slots = new long[INITIAL_SLOT_COUNT];
@@ -38,8 +40,8 @@ public final class LocationCache {
         }
     }
 
-    /** Returns true only if the last record of {@code key} has the rows of {@code record}, their hashes apart. */
-    public boolean hasSameLocations(Bytes key, @Nullable Bytes record) {
+    /** Returns true only if the last record of {@code key} has the row locations of {@code record}, and other content. */
+    public boolean isUpdateInPlace(Bytes key, @Nullable Bytes record) {
         if (!IndexRecords.hasRows(record)) {
             return false;
         }
@@ -48,7 +50,8 @@ public final class LocationCache {
         long expected = encodeSlot(keyHash, record);
         int start = findSet(table, keyHash);
         for (int index = start; index < start + SET_SIZE; index++) {
-            if (table[index] == expected) {
+            long difference = table[index] ^ expected;
+            if (difference != 0 && (difference & ~CONTENT_MASK) == 0) {
                 return true;
             }
         }
@@ -81,7 +84,10 @@ public final class LocationCache {
     private long encodeSlot(long keyHash, @Nullable Bytes record) {
         long locationsHash =
                 record != null && IndexRecords.hasRows(record) ? hashBytes(IndexRecords.skipHashes(record)) : 0;
-        return (keyHash & TAG_MASK) | (hasher.hashLongLongToLong(keyHash, locationsHash) & ~TAG_MASK);
+        long contentHash = record == null ? 0 : hashBytes(record);
+        return (keyHash & TAG_MASK)
+                | (hasher.hashLongLongToLong(keyHash, locationsHash) & ~TAG_MASK & ~CONTENT_MASK)
+                | (contentHash & CONTENT_MASK);
     }
 
     private long hashBytes(Bytes bytes) {

@@ -92,8 +92,8 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     }
 
     @Override
-    public boolean isKnownUnmoved(Bytes key, @Nullable Bytes record) {
-        return writeFailure == null && locations.hasSameLocations(key, record);
+    public boolean isKnownUpdateInPlace(Bytes key, @Nullable Bytes record) {
+        return writeFailure == null && locations.isUpdateInPlace(key, record);
     }
 
     @Override

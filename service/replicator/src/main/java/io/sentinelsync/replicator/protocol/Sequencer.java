@@ -93,17 +93,23 @@ final class Sequencer {
         rejectedDocumentCount = logged.rejectedDocumentCount();
     }
 
-    /** Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. Returns whether the index had the document. */
+    /**
+     * Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. A write that leaves all
+     * rows and their order as they were has no operation. Returns whether the index had the document.
+     */
     boolean applyChange(EvaluatedDocument document) {
         changeCount++;
         documentOpId = getNextOpId();
         Bytes current = document.indexRecord();
-        if (index.isKnownUnmoved(document.indexKey(), current)) {
+        if (index.isKnownUpdateInPlace(document.indexKey(), current)) {
             document.rows().forEach(this::addPut);
             addIndexChange(new IndexChange(document.indexKey(), current));
             return true;
         }
         Bytes previous = index.readValue(document.indexKey());
+        if (previous != null && previous.equals(current)) {
+            return true;
+        }
         if (previous != null && (current == null || !IndexRecords.haveSameLocations(previous, current))) {
             Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
             document.rows().forEach(row -> lostRows.remove(new RowLocation(row.bucket(), row.rowKey())));

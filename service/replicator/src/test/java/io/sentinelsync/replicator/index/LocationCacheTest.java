@@ -25,7 +25,7 @@ final class LocationCacheTest {
             }
             int document = random.nextInt(DOCUMENT_COUNT);
             int location = random.nextInt(5);
-            if (cache.hasSameLocations(createKey(document), createRecord(location))) {
+            if (cache.isUpdateInPlace(createKey(document), createRecord(location))) {
                 assertThat(location).isEqualTo(locations[document]).isNotIn(DELETED, REJECTED);
             }
             cache.putRecord(createKey(document), createRecord(location));
@@ -41,10 +41,20 @@ final class LocationCacheTest {
         }
         int matchCount = 0;
         for (int document = 0; document < DOCUMENT_COUNT; document++) {
-            matchCount += cache.hasSameLocations(createKey(document), createRecord(2)) ? 1 : 0;
+            matchCount += cache.isUpdateInPlace(createKey(document), createRecord(2)) ? 1 : 0;
         }
 
         assertThat(matchCount).isGreaterThan(DOCUMENT_COUNT * 8 / 10);
+    }
+
+    @Test
+    void neverMatchesAnEqualRecord() {
+        for (int document = 0; document < DOCUMENT_COUNT; document++) {
+            Bytes record = createRecord(2);
+            cache.putRecord(createKey(document), record);
+
+            assertThat(cache.isUpdateInPlace(createKey(document), record)).isFalse();
+        }
     }
 
     private static Bytes createKey(int document) {

@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,20 +52,20 @@ final class RocksIndexTest {
     void newLeaderKnowsLocationsThatItAppliedAsFollower() {
         var overlay = new IndexOverlay(index);
 
-        assertThat(overlay.isKnownUnmoved(KEY, NORTH)).isTrue();
-        assertThat(overlay.isKnownUnmoved(KEY, SOUTH)).isFalse();
+        assertThat(knowsLocation(overlay::isKnownUpdateInPlace, "north")).isTrue();
+        assertThat(knowsLocation(overlay::isKnownUpdateInPlace, "south")).isFalse();
     }
 
     @Test
     void appliedLocationIsIgnoredWhileMoveIsUncommitted() {
         var overlay = new IndexOverlay(index);
         overlay.addChange(new IndexChange(KEY, SOUTH));
-        assertThat(overlay.isKnownUnmoved(KEY, NORTH)).isFalse();
+        assertThat(knowsLocation(overlay::isKnownUpdateInPlace, "north")).isFalse();
 
         index.writeChanges(overlay.finishEntry());
         overlay.releaseEntry();
-        assertThat(overlay.isKnownUnmoved(KEY, NORTH)).isFalse();
-        assertThat(overlay.isKnownUnmoved(KEY, SOUTH)).isTrue();
+        assertThat(knowsLocation(overlay::isKnownUpdateInPlace, "north")).isFalse();
+        assertThat(knowsLocation(overlay::isKnownUpdateInPlace, "south")).isTrue();
     }
 
     @Test
@@ -75,7 +77,7 @@ final class RocksIndexTest {
         index.replaceDatabase(checkpoint);
 
         assertThat(index.readValue(KEY)).isEqualTo(NORTH);
-        assertThat(index.isKnownUnmoved(KEY, SOUTH)).isFalse();
+        assertThat(knowsLocation(index::isKnownUpdateInPlace, "south")).isFalse();
     }
 
     @Test
@@ -101,7 +103,7 @@ final class RocksIndexTest {
 
         assertThat(index.needsReopen()).isTrue();
         assertThat(index.flush()).isFalse();
-        assertThat(index.isKnownUnmoved(KEY, NORTH)).isFalse();
+        assertThat(knowsLocation(index::isKnownUpdateInPlace, "north")).isFalse();
         assertThatThrownBy(() -> index.readValue(KEY)).hasMessageContaining("waits to be reopened");
         assertThatThrownBy(() -> index.readRange(IndexKeys.REJECTIONS_START, IndexKeys.REJECTIONS_END, 1))
                 .hasMessageContaining("waits to be reopened");
@@ -126,7 +128,17 @@ final class RocksIndexTest {
                 .toList());
     }
 
+    /** Tries many updates, because the cache cannot tell each one from an unchanged record. */
+    private static boolean knowsLocation(BiPredicate<Bytes, Bytes> isKnownUpdateInPlace, String bucket) {
+        return LongStream.range(1, 20)
+                .anyMatch(rowHash -> isKnownUpdateInPlace.test(KEY, createRecord(bucket, rowHash)));
+    }
+
     private static Bytes createRecord(String bucket) {
-        return IndexRecords.encodeRows(List.of(new Row(bucket, Bytes.fromUtf8("row"), Bytes.EMPTY, 1)));
+        return createRecord(bucket, 1);
+    }
+
+    private static Bytes createRecord(String bucket, long rowHash) {
+        return IndexRecords.encodeRows(List.of(new Row(bucket, Bytes.fromUtf8("row"), Bytes.EMPTY, rowHash)));
     }
 }

@@ -49,10 +49,8 @@ class SequencerTest {
 
     @Test
     void defersCheckpointAndAnswerUntilCounterCoversEveryOperation() {
-        List<Row> rows = List.of(new Row("bucket", Bytes.fromUtf8("key"), Bytes.fromUtf8("{}"), 1));
-        var document = new EvaluatedDocument("orders", Bytes.fromUtf8("key"), rows, IndexRecords.encodeRows(rows), 1);
         for (int count = 0; count < 65_537; count++) {
-            sequencer.applyChange(document);
+            sequencer.applyChange(createDocument("version " + count, "bucket"));
         }
 
         observeSentinel(11, REQUEST);
@@ -90,6 +88,21 @@ class SequencerTest {
     void givesDifferentBucketChecksumsToReorderedWrites() {
         assertThat(computeBucketChecksum("open", "closed")).isNotEqualTo(computeBucketChecksum("closed", "open"));
         assertThat(computeBucketChecksum("open", "closed")).isEqualTo(computeBucketChecksum("open", "closed"));
+    }
+
+    @Test
+    void logsNothingForWriteThatChangesNoRowButReportsItsKey() {
+        sequencer.applyChange(createDocument("content", "first", "second"));
+        sequencer.finishEntry(0, null);
+
+        assertThat(sequencer.applyChange(createDocument("content", "first", "second")))
+                .isTrue();
+        assertThat(sequencer.finishEntry(0, null).operations()).isEmpty();
+
+        sequencer.applyChange(createDocument("content", "second", "first"));
+        assertThat(sequencer.finishEntry(0, null).operations())
+                .extracting(Operation::bucket)
+                .containsExactly("second", "first");
     }
 
     @Test
