@@ -48,6 +48,11 @@ public final class GrowthMeter {
 
     /** Returns whether the count has risen clearly faster than {@code usualPerSecond}, over at least a whole window. */
     public boolean showsLoad(double usualPerSecond) {
+        return isLoad(gain, spanNanos, usualPerSecond);
+    }
+
+    /** Like {@link #showsLoad}, for a {@code gain} within {@code spanNanos} that no samples cover. */
+    public static boolean isLoad(long gain, long spanNanos, double usualPerSecond) {
         return gain > MIN_LOAD_FACTOR * usualPerSecond * Math.max(spanNanos, WINDOW.toNanos()) / 1e9;
     }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -233,6 +234,24 @@ class ReloadTest extends ScenarioTestBase {
         assertThat(hasCompletedSnapshot()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 2", "30, 30"})
+    void keepsWaitingThroughSeriesOfQuickReloads(int firstId, int count) {
+        List<String> collections =
+                IntStream.range(0, 8).mapToObj(index -> "list_" + index).toList();
+        collections.forEach(collection -> putDocuments(collection, 0, 2));
+        settleStream();
+
+        for (String collection : collections) {
+            dropCollection(collection);
+            putDocuments(collection, firstId, count);
+            loop.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(stream.events).extracting(Reason::code).doesNotContain(ReplicatorError.RELOAD_WAIT_ENDED.name());
+        simulation.awaitConvergence();
+    }
+
     @Test
     void endsWaitOnRequestAndWaitsAgainAfterNextCheckpoint() {
         assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
@@ -338,6 +357,10 @@ class ReloadTest extends ScenarioTestBase {
         } else {
             simulation.moveCollectionSilently(collection, target);
         }
+    }
+
+    private void putDocuments(String collection, int firstId, int count) {
+        IntStream.range(firstId, firstId + count).forEach(id -> source.putDocument(collection, id, FIRST_OWNER, false));
     }
 
     private void loadOrders(int firstId, int count, int ownerMask) {

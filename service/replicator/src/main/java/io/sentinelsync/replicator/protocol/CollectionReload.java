@@ -117,6 +117,10 @@ final class CollectionReload {
     /** Call it when a barrier arrives that the stream requested at {@code requestNanos}, after the last poll that showed a drop. */
     Verdict addSample(long requestNanos, long nowNanos) {
         long insertCount = rates.getUnconfirmedCount(collection);
+        double usualPerSecond = (double) rates.getUsualPerSecond(collection);
+        // The load of a small collection can end before the first sample, and have too few inserts for a rate.
+        boolean hasProgress = restoredCount > Math.max(0, sampledRestoredCount)
+                || (sampledRestoredCount == NO_SAMPLE && GrowthMeter.isLoad(insertCount, 0, usualPerSecond));
         if (sampledRestoredCount != restoredCount) {
             firstSampleNanos = sampledRestoredCount == NO_SAMPLE ? nowNanos : firstSampleNanos;
             sampledRestoredCount = restoredCount;
@@ -137,12 +141,11 @@ final class CollectionReload {
         }
         // The usual rate can be that of an earlier load, so restored keys count whatever that rate is.
         boolean isLoading = phase != Phase.REPLACED
-                && (inserts.showsLoad((double) rates.getUsualPerSecond(collection))
-                        || restores.showsLoad(InsertRates.MIN_PER_SECOND));
+                && (inserts.showsLoad(usualPerSecond) || restores.showsLoad(InsertRates.MIN_PER_SECOND));
         if (inserts.hasFullWindow() && (!isLoading || isRefilled(nowNanos))) {
             return Verdict.ENDED;
         }
-        return isLoading ? Verdict.LOADING : Verdict.UNDECIDED;
+        return isLoading || hasProgress ? Verdict.LOADING : Verdict.UNDECIDED;
     }
 
     /** Returns whether further inserts restore nothing. This ends the wait for an application that was idle before the drop. */
