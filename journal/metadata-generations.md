@@ -29,10 +29,18 @@ A restore of an export marks nothing as pending, because it only adds rule sets.
 
 - A gateway that kept running while the other nodes were restored served a lower checkpoint. It dropped its verification only when the rules or membership generation decreased, and
   [`progressGeneration`](bug-old-disks-lower-checkpoints.md) had been added beside those. `AllGenerations` now has all three, also in a peer's report (`refusesClientsOfRunningNodeWhoseClusterHasLostOnlyProgress`).
+- `metadata restore` in the exporting cluster was not held. We had compared the export only with generations that the cluster had adopted, so that restoring a deleted rule set needed no confirmation.
+  That also restored revoked rules. It now compares with the current generation, and the record of adopted ones is deleted.
+- `cluster take-over` from a successor that had revoked access was not held, because we took another cluster's generation for unrelated. Holding at every such takeover would also stop a cluster that
+  takes back its source with the same rules. So each bump carries `rulesDigest`, and only a takeover that finds its own rules there is not held. The digest has the generation in its high bits, because
+  with `$set` a stale writer could pair the hash of old rules with a new generation.
+- Ending a hold by a confirmation, or by deploying the restored rules, was not counted, so a later restore of a backup from the lost history was not held.
+- After a change in place had ended a hold, `rules migrate rollback` served the restored rules.
+- With backups from different times, a stream's log can have a revision that the metadata lacks. The stream failed for good, and its remedy, `--migrate`, does nothing for unchanged rules. It is now rebuilt.
 
 ## Cost
 
-- A bump has up to 55 more bytes and no further round trip (`readsSentinelForNoBumpOnceVerified`). A writer reads the sentinel once before its first bump.
+- A bump has up to 76 more bytes for these fields and no further round trip (`readsSentinelForNoBumpOnceVerified`). A writer reads the sentinel once before its first bump.
 - A command on a rule set takes one more metadata update and one bump, or 5 s more while the source is down.
 - After a restart of all replicators during an outage of the source, a paused stream no longer serves its last checkpoint. Other streams already waited.
 - If the sentinel is deleted while the cluster is stopped, connecting clients wait for the re-snapshot.

@@ -27,7 +27,8 @@ final class ClusterCommand {
                     boolean isForced)
             throws IOException {
         admin.createClient().takeOverSource(new Takeover(isForced));
-        System.out.println("This cluster now owns the source. `status` shows the snapshots.");
+        System.out.println(
+                "This cluster now owns the source. `status` shows the snapshots, and any rule set that is held.");
     }
 
     @Command(

@@ -3,9 +3,14 @@ package io.sentinelsync.sentinel;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.sentinelsync.source.SentinelStore.MEMBERSHIP_GENERATION_FIELD;
 import static io.sentinelsync.source.SentinelStore.PROGRESS_GENERATION_FIELD;
+import static io.sentinelsync.source.SentinelStore.RULES_DIGEST_FIELD;
 import static io.sentinelsync.source.SentinelStore.RULES_GENERATION_FIELD;
 
+import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.ProgressGeneration;
+import io.sentinelsync.cluster.metadata.RulesDigest;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
 import org.bson.BsonDocument;
@@ -34,12 +39,8 @@ public final class SentinelGenerations {
 
     /** Adds {@code generations} to the {@code fields} of a bump or a repair, and returns them. */
     public static BsonDocument addGenerations(BsonDocument fields, Generations generations) {
-        if (generations.rules() > 0) {
-            fields.append(RULES_GENERATION_FIELD, new BsonInt64(generations.rules()));
-        }
-        if (generations.membership() > 0) {
-            fields.append(MEMBERSHIP_GENERATION_FIELD, new BsonInt64(generations.membership()));
-        }
+        addCounter(fields, RULES_GENERATION_FIELD, generations.rules());
+        addCounter(fields, MEMBERSHIP_GENERATION_FIELD, generations.membership());
         return fields;
     }
 
@@ -48,11 +49,22 @@ public final class SentinelGenerations {
         return sentinel == null ? 0 : readIfValid(RawBson.wrapDocument(sentinel), PROGRESS_GENERATION_FIELD);
     }
 
-    /** Adds {@code progressGeneration} to the {@code fields} of a bump. */
-    public static void addProgress(BsonDocument fields, long progressGeneration) {
-        if (progressGeneration > 0) {
-            fields.append(PROGRESS_GENERATION_FIELD, new BsonInt64(progressGeneration));
+    /** Adds everything that a bump takes from {@code metadata} to its {@code fields}. */
+    public static void addBumpFields(BsonDocument fields, MetadataView metadata) {
+        GenerationRecord record = GenerationRecord.readFrom(metadata);
+        addGenerations(fields, record.generations());
+        addCounter(fields, PROGRESS_GENERATION_FIELD, ProgressGeneration.readFrom(metadata));
+        if (record.rulesDigest() != RulesDigest.NONE) {
+            fields.append(RULES_DIGEST_FIELD, new BsonInt64(record.rulesDigest()));
         }
+    }
+
+    /** Returns whether {@code sentinel} shows that its rules generation has the rules of {@code metadata}. */
+    public static boolean hasSameRules(@Nullable Bytes sentinel, MetadataView metadata) {
+        long digest = RulesDigest.computeDigest(metadata, readFrom(sentinel).rules());
+        return sentinel != null
+                && digest != RulesDigest.NONE
+                && new BsonInt64(digest).equals(RawBson.wrapDocument(sentinel).get(RULES_DIGEST_FIELD));
     }
 
     /** Throws IllegalArgumentException for a damaged counter. Text sorts above every number, so no bump would replace it. */
@@ -60,6 +72,13 @@ public final class SentinelGenerations {
         readGeneration(document, RULES_GENERATION_FIELD);
         readGeneration(document, MEMBERSHIP_GENERATION_FIELD);
         readGeneration(document, PROGRESS_GENERATION_FIELD);
+    }
+
+    /** A cluster can have adopted an edited value near the limit. Above it, each of its own bumps would be damage. */
+    private static void addCounter(BsonDocument fields, String field, long value) {
+        if (value > 0) {
+            fields.append(field, new BsonInt64(Math.min(value, MAX_GENERATION)));
+        }
     }
 
     private static long readIfValid(BsonDocument document, String field) {

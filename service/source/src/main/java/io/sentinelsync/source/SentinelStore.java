@@ -32,10 +32,11 @@ public interface SentinelStore {
     String RULES_GENERATION_FIELD = "rulesGeneration";
     String MEMBERSHIP_GENERATION_FIELD = "membershipGeneration";
     String PROGRESS_GENERATION_FIELD = "progressGeneration";
+    String RULES_DIGEST_FIELD = "rulesDigest";
 
     /** A bump only raises these fields, because its writer's copy of the metadata can be stale or restored. */
-    ImmutableSet<String> GENERATION_FIELDS =
-            ImmutableSet.of(RULES_GENERATION_FIELD, MEMBERSHIP_GENERATION_FIELD, PROGRESS_GENERATION_FIELD);
+    ImmutableSet<String> GENERATION_FIELDS = ImmutableSet.of(
+            RULES_GENERATION_FIELD, MEMBERSHIP_GENERATION_FIELD, PROGRESS_GENERATION_FIELD, RULES_DIGEST_FIELD);
 
     /** Returns the sentinel as BSON, possibly stale, or null if it does not exist. */
     @Nullable

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHold;
+import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.sentinel.SentinelGenerations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -20,7 +23,7 @@ class RestoredMetadataTest extends ScenarioTestBase {
     }
 
     @Test
-    void adoptsNoGenerationWhileWritersLagRestartAndRepair() {
+    void holdsNoRuleSetWhileWritersLagRestartAndRepair() {
         for (int index = 0; index < DEPLOYMENT_COUNT; index++) {
             simulation.writers.forEach(writer -> writer.metadata.lag = loop.drawDuration(5000));
             incrementGeneration();
@@ -32,12 +35,12 @@ class RestoredMetadataTest extends ScenarioTestBase {
         }
 
         simulation.runUntil(() -> readSentinel().rules() == DEPLOYMENT_COUNT);
-        assertThat(getRecord().adoptedRulesGeneration()).isZero();
+        assertThat(isHeld()).isFalse();
         simulation.awaitConvergence();
     }
 
     @Test
-    void adoptsGenerationBeforeStreamPublishesAfterRestore() {
+    void holdsRuleSetBeforeStreamPublishesAfterRestore() {
         GenerationRecord backup = getRecord();
         incrementGeneration();
         simulation.runUntil(() -> readSentinel().rules() == 1);
@@ -47,15 +50,22 @@ class RestoredMetadataTest extends ScenarioTestBase {
         simulation.runUntil(() -> simulation.writers.stream()
                         .allMatch(writer ->
                                 Generations.readFrom(writer.metadata.getView()).rules() == 0)
-                || getRecord().adoptedRulesGeneration() > 0);
+                || isHeld());
         simulation.writers.forEach(ModelSentinelWriter::restartWriter);
         assertAnswerEqualsSource();
 
-        assertThat(getRecord().adoptedRulesGeneration()).isOne();
+        assertThat(isHeld()).isTrue();
         assertThat(readSentinel().rules()).isOne();
     }
 
+    private boolean isHeld() {
+        return !simulation.metadata.getLatestView().list(RulesHold.TABLE).isEmpty();
+    }
+
     private void incrementGeneration() {
+        var routing = new RuleSetRecord("other", TokenPolicy.ofAudience("other"), stream.id, null, 0, 0, 0);
+        simulation.metadata.commitUpdate(
+                (latest, changes) -> changes.put(RuleSetRecord.TABLE.getKey("other"), routing));
         simulation.metadata.commitUpdate(GenerationRecord::markRulesChanged);
         simulation.metadata.commitUpdate(
                 (latest, changes) -> changes.put(GenerationRecord.KEY, GenerationRecord.incrementPending(latest)));

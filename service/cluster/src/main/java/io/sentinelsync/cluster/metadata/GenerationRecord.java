@@ -9,14 +9,14 @@ import java.util.List;
  * <p>A change only marks its counter as pending. A node increments the counter later, once the metadata has been compared with
  * the sentinel. Otherwise changes on restored nodes that cannot reach the source could overtake the sentinel and hide the restore.
  *
- * @param adoptedRulesGeneration the highest generation that the cluster has taken from the sentinel without having its rules
+ * @param rulesDigest the {@link RulesDigest} of the last generation that this metadata has counted itself
  * @param voters the metadata's voters as its leader last reported them, in ascending order; empty before the first report
  */
 public record GenerationRecord(
         Generations generations,
         boolean rulesPending,
         boolean membershipPending,
-        long adoptedRulesGeneration,
+        long rulesDigest,
         List<NodeId> voters) {
     public static final MetadataKey<GenerationRecord> KEY = new MetadataKey<>("generations", GenerationRecord.class);
 
@@ -33,50 +33,50 @@ public record GenerationRecord(
             changes.put(
                     KEY,
                     new GenerationRecord(
-                            record.generations,
-                            true,
-                            record.membershipPending,
-                            record.adoptedRulesGeneration,
-                            record.voters));
+                            record.generations, true, record.membershipPending, record.rulesDigest, record.voters));
         }
     }
 
     /** Returns whether {@link #incrementPending} would change the record of {@code metadata}. */
     public static boolean hasPendingChange(MetadataView metadata) {
-        return !incrementPending(metadata).equals(readFrom(metadata));
+        return !computeNextGenerations(metadata).equals(Generations.readFrom(metadata));
     }
 
     /** Returns the record of {@code metadata} after the increment of each pending counter. */
     public static GenerationRecord incrementPending(MetadataView metadata) {
         GenerationRecord record = readFrom(metadata);
-        if (!metadata.isEnabled(FeatureLevel.LEVEL_6)) {
-            return record;
-        }
+        Generations next = computeNextGenerations(metadata);
+        long digest = next.rules() > record.generations.rules()
+                ? RulesDigest.computeDigest(metadata, next.rules())
+                : record.rulesDigest;
+        return new GenerationRecord(next, false, false, digest, record.voters);
+    }
+
+    /** Returns the generations that {@code metadata} has once its pending changes are counted. */
+    public static Generations computeNextGenerations(MetadataView metadata) {
+        GenerationRecord record = readFrom(metadata);
         Generations current = record.generations;
+        if (!metadata.isEnabled(FeatureLevel.LEVEL_6)) {
+            return current;
+        }
         // Below feature level 6, no deployment marks the counter.
         boolean hasUncountedRules =
                 current.rules() == 0 && !metadata.list(RuleSetRecord.TABLE).isEmpty();
-        var next = new Generations(
+        return new Generations(
                 current.rules() + (record.rulesPending || hasUncountedRules ? 1 : 0),
                 current.membership() + (record.membershipPending ? 1 : 0));
-        return new GenerationRecord(next, false, false, record.adoptedRulesGeneration, record.voters);
     }
 
     /** The first report is no change, so that a backup of an earlier feature level can be restored without a takeover. */
     public GenerationRecord withVoters(List<NodeId> currentVoters) {
         List<NodeId> sorted = currentVoters.stream().sorted().toList();
         boolean isChanged = !voters.isEmpty() && !voters.equals(sorted);
-        return new GenerationRecord(
-                generations, rulesPending, membershipPending || isChanged, adoptedRulesGeneration, sorted);
+        return new GenerationRecord(generations, rulesPending, membershipPending || isChanged, rulesDigest, sorted);
     }
 
     /** Returns the record with counters no lower than {@code recorded}, which come from a history that this metadata lacks. */
     public GenerationRecord adoptGenerations(Generations recorded) {
         return new GenerationRecord(
-                generations.computeMaximum(recorded),
-                rulesPending,
-                membershipPending,
-                recorded.rules() > generations.rules() ? recorded.rules() : adoptedRulesGeneration,
-                voters);
+                generations.computeMaximum(recorded), rulesPending, membershipPending, rulesDigest, voters);
     }
 }

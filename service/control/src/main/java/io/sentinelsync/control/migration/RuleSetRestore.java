@@ -120,12 +120,13 @@ public final class RuleSetRestore {
         return restored;
     }
 
-    /** Returns a hold if the export precedes a deployment that the sentinel has recorded and {@code current} lacks. */
+    /** Returns a hold if the export precedes a change of the rules. A takeover has raised {@code current} to the sentinel's generation. */
     private static Optional<RulesHold> findHold(MetadataView backup, String name, MetadataView current) {
         long exportedGeneration = Generations.readFrom(backup).rules();
-        long adoptedGeneration = GenerationRecord.readFrom(current).adoptedRulesGeneration();
-        return exportedGeneration < adoptedGeneration
-                ? Optional.of(new RulesHold(exportedGeneration, adoptedGeneration, List.of()))
+        long currentGeneration =
+                GenerationRecord.computeNextGenerations(current).rules();
+        return exportedGeneration < currentGeneration
+                ? Optional.of(new RulesHold(exportedGeneration, currentGeneration, List.of()))
                 : RulesHold.findActive(backup, name);
     }
 

@@ -384,6 +384,12 @@ public final class RuleSets {
         RuleSetState initial = getState(latest, name);
         String rulesText = command.findRulesToDeploy(initial);
         if (rulesText != null) {
+            if (initial.getHeldRules() == null
+                    && RulesHold.findActive(latest, name).isPresent()) {
+                throw initial.createConflict(
+                        "is held after a restore, and a rollback would serve even earlier rules. Remedy: deploy the current rules with %s."
+                                .formatted(RuleSetMessages.formatDeployCommand(name)));
+            }
             // The rules are planned again, because their collections can have grown.
             DeployResult result = deployRules(
                     latest,
@@ -436,6 +442,8 @@ public final class RuleSets {
                         throw state.createConflict("is not held after a restore. Nothing was changed.");
                     }
                     changes.remove(RulesHold.TABLE.getKey(name));
+                    // A backup of the lost history has the current generation, but other rules than the confirmed ones.
+                    GenerationRecord.markRulesChanged(metadataView, changes);
                 })
                 .join();
         RuleSetState state = getState(confirmed, name);
@@ -462,12 +470,18 @@ public final class RuleSets {
         metadata.update((metadataView, changes) -> {
                     Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
                     RuleSetState next = updater.apply(metadataView, current);
+                    boolean replacesHeldRules = deployed != null
+                            && RulesHold.findActive(metadataView, name).isPresent();
+                    if (replacesHeldRules) {
+                        // A rollback would deploy restored rules, which the operator has not confirmed.
+                        next = next.updateHistory(RulesHistory::withoutRollback);
+                    }
 
                     next.writeTo(metadataView, changes);
                     if (policyHistory != null) {
                         policyHistory.writeTo(name, metadataView, changes);
                     }
-                    if (!current.equals(Optional.of(next))) {
+                    if (replacesHeldRules || !current.equals(Optional.of(next))) {
                         GenerationRecord.markRulesChanged(metadataView, changes);
                     }
                     updateHold(metadataView, changes, next, deployed);

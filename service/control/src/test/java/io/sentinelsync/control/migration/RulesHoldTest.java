@@ -83,6 +83,41 @@ class RulesHoldTest {
     }
 
     @Test
+    void countsEndOfHoldAlthoughNoRecordOfRuleSetChanges() {
+        holdRuleSets();
+
+        ruleSets.confirmRestore("north");
+        assertThat(incrementPending()).isEqualTo(2);
+        deployRules("south", "first", false);
+        assertThat(incrementPending()).isEqualTo(3);
+    }
+
+    @Test
+    void offersNoRollbackToRulesFromBeforeHold() {
+        deployRules("north", "second", false);
+        holdRuleSets();
+        assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("is held after a restore");
+
+        deployRules("north", "third", false);
+        updateNorth(state -> state.updateHistory(history -> history.withPublished(2)));
+
+        assertThat(isHeld("north")).isFalse();
+        assertThatThrownBy(() -> applyAction("rollback")).hasMessageContaining("has no migration");
+    }
+
+    @Test
+    void holdsDeletedRuleSetThatIsRestoredFromOwnExport() {
+        MetadataView export = exportMetadata();
+        deployRules("north", "second", false);
+        ruleSets.deleteRuleSet("north");
+
+        metadata.update((view, changes) -> RuleSetRestore.restoreRuleSets(export, Map.of(), view, changes));
+
+        assertThat(isHeld("north")).isTrue();
+        assertThat(isHeld("south")).isFalse();
+    }
+
+    @Test
     void holdsWhileMigrationRoutesAnyUserToRestoredRules() {
         holdRuleSets();
         deployRules("north", "second", true);

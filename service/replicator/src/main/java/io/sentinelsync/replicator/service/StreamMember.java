@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.service;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -178,11 +179,30 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 .findFirst()
                 // A seal needs a leader, whatever its rules.
                 .or(() -> Optional.of(current.getLatestRules()).filter(latest -> current.sealRequested()))
-                .orElseThrow(() -> new ServiceException(
-                        ReplicatorError.STREAM_UNAVAILABLE,
-                        "The metadata lacks the rules with revision=%d of streamId=%s. Remedy: deploy the rules with --migrate."
-                                .formatted(revision, stream.id())));
+                .orElseThrow(() -> reportLostRevision(revision));
         return new StreamSource(context, current, rules, openLog::isRecoveryUnverified);
+    }
+
+    /**
+     * The metadata was restored from before a change in place that the log has. No rules explain the log's rows, and the next
+     * change would reuse the revision's number, so the stream is rebuilt like one that has lost its log. Blocks.
+     */
+    private ServiceException reportLostRevision(int revision) {
+        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(stream.id());
+        String message =
+                "The metadata lacks the rules with revision=%d, which the log of streamId=%s has, so the stream is rebuilt."
+                        .formatted(revision, stream.id());
+        Metadata metadata = context.cluster().metadata();
+        if (metadata.getView()
+                .get(key)
+                .filter(placement -> !placement.logLost())
+                .isPresent()) {
+            metadata.update((latest, changes) ->
+                            latest.get(key).ifPresent(placement -> changes.put(key, placement.withLogLost())))
+                    .join();
+            context.events().recordEvent(ClusterError.STREAM_LOG_LOST, stream.id(), message);
+        }
+        return new ServiceException(ReplicatorError.STREAM_UNAVAILABLE, message);
     }
 
     /** Call it before a leader starts. */

@@ -15,6 +15,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.PausedStreams;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.node.TestCluster;
@@ -277,6 +278,9 @@ class ReplicatorServiceIT {
         cluster.startNodes(0, 1, 2);
         startStream(Long.MAX_VALUE);
         waitForStatus(status -> status.reason().contains("The metadata lacks the rules"));
+        assertThat(getMetadata().readLatest().join().list(StreamPlacement.TABLE))
+                .map(StreamPlacement::logLost)
+                .containsExactly(true);
 
         requestSeal();
 

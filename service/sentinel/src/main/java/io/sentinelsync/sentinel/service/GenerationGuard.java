@@ -181,11 +181,11 @@ final class GenerationGuard {
     /**
      * Adds to {@code changes} that a takeover continues from the generations of {@code observed}.
      *
-     * @param isForeign whether another cluster wrote {@code observed}, whose deployments say nothing about this cluster's
+     * @param isForeign whether another cluster wrote {@code observed}. It can be a successor that has revoked access since
      */
     void adoptAtTakeover(MetadataView latest, MetadataChanges changes, @Nullable Bytes observed, boolean isForeign) {
         Generations recorded = SentinelGenerations.readFrom(observed);
-        if (!isForeign) {
+        if (!isForeign || !SentinelGenerations.hasSameRules(observed, latest)) {
             RulesHold.holdIfOutdated(latest, changes, recorded.rules());
         }
         long membership = Math.max(recorded.membership(), getMissedMembership());

@@ -5,7 +5,6 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
-import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
@@ -134,8 +133,7 @@ final class SentinelUpdater {
             return false;
         }
         BsonDocument fields = guard.getOwner().addName(SentinelDocument.encodeBumpFields(generateNonce(), stamps));
-        SentinelGenerations.addGenerations(fields, Generations.readFrom(metadata.getView()));
-        SentinelGenerations.addProgress(fields, ProgressGeneration.readFrom(metadata.getView()));
+        SentinelGenerations.addBumpFields(fields, metadata.getView());
         // The driver can wait for a server and reconnect after the stamps were selected.
         BooleanSupplier acceptsConnection =
                 () -> !guard.needsVerification() || stamps.stream().allMatch(Stamp::isReaderBarrier);

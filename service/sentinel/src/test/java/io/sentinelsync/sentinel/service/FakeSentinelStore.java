@@ -2,7 +2,6 @@ package io.sentinelsync.sentinel.service;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.sentinel.SentinelGenerations;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.Round;
@@ -109,10 +108,13 @@ final class FakeSentinelStore implements SentinelStore {
                     .append(COUNTER_FIELD, new BsonInt64(current.counter() + 1))
                     .append(COMPLEMENT_FIELD, new BsonInt64(-current.counter() - 1));
             next.putAll(fields);
-            SentinelGenerations.addGenerations(
-                    next,
-                    SentinelGenerations.readFrom(connected.getSentinel())
-                            .computeMaximum(SentinelGenerations.readFrom(RawBson.encodeDocument(fields))));
+            RawBson.wrapDocument(connected.getSentinel()).forEach((name, stored) -> {
+                if (GENERATION_FIELDS.contains(name)
+                        && stored.asNumber().longValue()
+                                > fields.getNumber(name, new BsonInt64(0)).longValue()) {
+                    next.put(name, stored);
+                }
+            });
             connected.writeSentinel(next);
             afterBump.run();
             return OptionalLong.of(current.counter() + 1);

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -301,18 +302,38 @@ class GenerationGuardTest {
         assertThatThrownBy(original::writeBump).hasMessageContaining("membershipGeneration=2");
     }
 
-    @Test
-    void continuesFromGenerationsOfAnotherClusterWithoutHold() {
-        original.deployRules("north");
-        original.recordChanges();
+    @ParameterizedTest(name = "hasSameRules={0}")
+    @ValueSource(booleans = {true, false})
+    void holdsAtTakeoverFromSuccessorUnlessItHasDeployedSameRules(boolean hasSameRules) {
         var successor = new Node(2, new FakeMetadata());
-        successor.deployRules("north");
-
         successor.takeOverSource(() -> {});
+        assertThat(readSentinel()).isEqualTo(new Generations(1, 0));
+        successor.writeBump();
+        for (StreamRecord stream : backup.list(StreamRecord.TABLE)) {
+            successor.deployRules(stream.ruleSet(), hasSameRules ? stream.rulesText() : "narrower rules");
+        }
+        successor.recordChanges();
+        Node restored = startFromBackup();
+
+        restored.takeOverSource(() -> {});
+        restored.writeBump();
 
         assertThat(readSentinel()).isEqualTo(new Generations(2, 0));
-        successor.writeBump();
-        assertThat(successor.findRefusalCode("north")).isNull();
+        assertThat(restored.findRefusalCode("north")).isEqualTo(hasSameRules ? null : "RULES_OUTDATED");
+    }
+
+    @Test
+    void writesNoDamageAfterAdoptingEditedGenerationAtLimit() {
+        BsonDocument edited =
+                BsonDocument.parse(RawBson.wrapDocument(database.getSentinel()).toJson());
+        database.restoreSentinel(
+                RawBson.encodeDocument(edited.append(SentinelStore.RULES_GENERATION_FIELD, new BsonInt64(1L << 53))));
+        original.guard.refreshState();
+        original.deployRules("north");
+
+        original.recordChanges();
+
+        assertThat(original.writeBump().epoch()).isOne();
     }
 
     @ParameterizedTest(name = "isDeleted={0}")
@@ -421,9 +442,12 @@ class GenerationGuardTest {
         }
 
         void deployRules(String ruleSet) {
+            deployRules(ruleSet, "rules at " + metadata.getView().getVersion());
+        }
+
+        void deployRules(String ruleSet, String text) {
             var streamId = new StreamId(ruleSet.hashCode());
             metadata.update((metadataView, changes) -> {
-                String text = "rules at " + metadataView.getVersion();
                 changes.put(StreamRecord.TABLE.getKey(streamId), new StreamRecord(streamId, ruleSet, 1, text, false));
                 changes.put(
                         RuleSetRecord.TABLE.getKey(ruleSet),

@@ -100,9 +100,12 @@ public final class AdminRoutes {
                     });
             return sentinel.awaitGenerationBump().map(result::withWarning).orElse(result);
         });
-        router.addRoute(
-                "POST /admin/rule-sets/:name/confirm-restore",
-                request -> new Outcome(ruleSets.confirmRestore(request.getParameter("name"))));
+        router.addRoute("POST /admin/rule-sets/:name/confirm-restore", request -> {
+            String message = ruleSets.confirmRestore(request.getParameter("name"));
+            return new Outcome(sentinel.awaitGenerationBump()
+                    .map(warning -> message + " " + warning)
+                    .orElse(message));
+        });
         router.addRoute("DELETE /admin/rule-sets/:name", request -> {
             ruleSets.deleteRuleSet(request.getParameter("name"));
             return sentinel.awaitGenerationBump()
