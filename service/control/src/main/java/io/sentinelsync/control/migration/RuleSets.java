@@ -407,6 +407,10 @@ public final class RuleSets {
             if (!Objects.equals(state.policyChange(), initial.policyChange())) {
                 throw createConcurrentChangeError(name);
             }
+            TokenPolicyChange held = state.getHeldPolicyChange();
+            if (held != null && held.streamId() == null && "confirm".equals(command.action())) {
+                DeploymentMethods.checkHistoryHidden(metadataView, state, state.getLatestVersion(), held.requested());
+            }
             RuleSetState next = command.applyTo(state, users);
             if (!next.tokenPolicy().equals(state.tokenPolicy())) {
                 next.tokenPolicy().checkAssignable(metadataView, name);

@@ -149,10 +149,7 @@ class InPlaceCommandTest {
 
     @Test
     void opensStreamThatEarlierReleaseChangedToFurtherTokensOnlyAfterTheUpgrade() {
-        setFeatureLevel(FeatureLevel.LEVEL_5);
-        deployRules("second");
-        metadata.update(getState().updateHistory(history -> new RulesHistory(history.revisions(), null, null))::writeTo)
-                .join();
+        changeRulesAsEarlierRelease();
         deployRules("third");
         assertThat(getState().active().history().getLastUncheckedRevision()).isEqualTo(1);
         String rules = getState().active().rulesText();
@@ -166,6 +163,28 @@ class InPlaceCommandTest {
         setFeatureLevel(FeatureLevel.LEVEL_6);
         assertThat(ruleSets.deployRules("north", opening, 0).streamCreated()).isFalse();
         assertThat(getState().tokenPolicy()).isEqualTo(TokenPolicy.ofAudience("north"));
+    }
+
+    @Test
+    void refusesConfirmationThatOpensStreamOfEarlierReleaseToAFurtherAudience() {
+        changeRulesAsEarlierRelease();
+        var held = new TokenPolicyChange(getState().tokenPolicy(), TokenPolicy.ofAudience("mobile"), null, "Held.");
+        metadata.update(getState().withPolicyChange(held)::writeTo).join();
+
+        assertThatThrownBy(() -> applyAction("confirm")).hasMessageContaining("upgrade every node");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "abort", "pause"})
+    void opensNoStreamOfEarlierReleaseToAudienceOfDiscardedMigration(String action) {
+        changeRulesAsEarlierRelease();
+        ruleSets.deployRules("north", createRequest("third", List.of("north", "mobile"), false), 0);
+        applyAction(action);
+
+        assertThatThrownBy(() ->
+                        ruleSets.deployRules("north", createRequest("second", List.of("north", "mobile"), false), 0))
+                .hasMessageContaining("upgrade every node");
+        assertThat(getState().getDeployedPolicy(getState().active())).isEqualTo(TokenPolicy.ofAudience("north"));
     }
 
     @Test
@@ -254,6 +273,13 @@ class InPlaceCommandTest {
         assertThat(renamed.deployRules("north", createRequest("third", null, false), 0)
                         .version())
                 .isEqualTo(3);
+    }
+
+    private void changeRulesAsEarlierRelease() {
+        setFeatureLevel(FeatureLevel.LEVEL_5);
+        deployRules("second");
+        metadata.update(getState().updateHistory(history -> new RulesHistory(history.revisions(), null, null))::writeTo)
+                .join();
     }
 
     private void setFeatureLevel(FeatureLevel level) {
