@@ -86,6 +86,17 @@ class InvalidUtf8Test {
         assertThat(listVisibleIds(fixture, "Caf\\ud9e9")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"owner IN auth.user_id()", "owner = auth.user_id() ->> 0"})
+    void selectsNoInvalidKeyByEscapeSequenceInJsonText(String condition) {
+        var fixture = new RulesFixture(formatStream("SELECT _id AS id FROM t WHERE " + condition));
+        fixture.insertDocument("t", encodeDocument("{_id: 0, owner: 'Caf~'}"));
+        fixture.insertDocument("t", encodeDocument("{_id: 1, owner: 'Caf\\n'}"));
+
+        assertThat(listVisibleIds(fixture, "[\\'Caf\\\\n\\']")).containsExactly("1");
+        assertThat(listVisibleIds(fixture, "[\\'Caf\\\\ud9e9\\']")).isEmpty();
+    }
+
     @Test
     void joinsOnExactBytes() {
         var fixture = new RulesFixture(formatStream(

@@ -6,6 +6,7 @@ import io.sentinelsync.rules.plan.Plan.Grant;
 import io.sentinelsync.rules.plan.Resolver;
 import io.sentinelsync.rules.plan.Resolver.LookupStep;
 import io.sentinelsync.rules.plan.Resolver.RequestStep;
+import io.sentinelsync.rules.value.EvaluationException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -73,6 +74,13 @@ final class GrantEvaluator {
         List<List<String>> tuples = compiled.selection() == null
                 ? List.of()
                 : compiled.selection().selectTuples(parameters, parameters.valueCounter());
+        for (List<String> tuple : tuples) {
+            // A function can decode a marker from a parameter that is JSON text, which RequestParameters does not
+            // examine.
+            if (tuple.stream().anyMatch(ParameterEncoding::hasMarker)) {
+                throw new EvaluationException("a value that is derived from a parameter has an unpaired surrogate");
+            }
+        }
         List<List<String>> joined = new ArrayList<>();
         for (List<String> assignment : assignments) {
             if (compiled.step() instanceof LookupStep lookup) {

@@ -5,6 +5,8 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rules.value.EvaluationException;
+import io.sentinelsync.rules.value.InvalidUtf8;
+import io.sentinelsync.rules.value.JsonFunctions;
 import io.sentinelsync.rules.value.JsonOutput;
 import io.sentinelsync.rules.value.Numbers;
 import io.sentinelsync.rules.value.SqlValues;
@@ -35,6 +37,12 @@ final class ParameterEncoding {
             return Double.isFinite(real) ? SqlValues.toText(Numbers.narrowReal(real)) : null;
         }
         return value instanceof Number ? value.toString() : null;
+    }
+
+    /** Returns whether a result of {@link #encodeValue} is text with a marker of {@link InvalidUtf8}. */
+    static boolean hasMarker(String encoded) {
+        return encoded.indexOf('\\') >= 0
+                && InvalidUtf8.hasMarker(JsonFunctions.tryParseJson(encoded).asText());
     }
 
     static String formatBucketName(String prefix, List<String> values) {
