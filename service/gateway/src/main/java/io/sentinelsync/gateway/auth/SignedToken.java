@@ -26,13 +26,21 @@ record SignedToken(JWSHeader header, Payload payload, Base64URL signature) {
         if (parts.length != 3 || parts[2].toString().isEmpty()) {
             throw new ParseException("Expected a header, a payload and a signature.", 0);
         }
-        Map<String, Object> parameters =
-                JSONObjectUtils.parse(parts[0].decodeToString(), Header.MAX_HEADER_STRING_LENGTH);
+        Map<String, Object> parameters = parseObject(parts[0].decodeToString(), Header.MAX_HEADER_STRING_LENGTH);
         JWSHeader header = JWSHeader.parse(VerificationKey.selectMembers(parameters, USED_PARAMETERS), parts[0]);
         if (!header.isBase64URLEncodePayload()) {
             throw new ParseException("A JWT cannot have b64=false.", 0);
         }
         return new SignedToken(header, new Payload(parts[1]), parts[2]);
+    }
+
+    /** Nimbus returns null for the JSON text {@code null}, and throws for every other value that is no object. */
+    static Map<String, Object> parseObject(String json, int maxLength) throws ParseException {
+        Map<String, Object> object = JSONObjectUtils.parse(json, maxLength);
+        if (object == null) {
+            throw new ParseException("Expected a JSON object, found null.", 0);
+        }
+        return object;
     }
 
     /** Returns the header and the payload as they were received. */

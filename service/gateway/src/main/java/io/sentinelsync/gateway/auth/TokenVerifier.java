@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Strings;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
@@ -227,7 +226,7 @@ public final class TokenVerifier {
         }
         try {
             String claimsJson = token.payload().toString();
-            Map<String, Object> claims = JSONObjectUtils.parse(claimsJson);
+            Map<String, Object> claims = SignedToken.parseObject(claimsJson, Integer.MAX_VALUE);
             checkIssuer(claims, signingKeys);
             checkTimeRanges(claims);
             // Nimbus would refuse a token for the type of a claim, or of an audience, that nothing here compares.

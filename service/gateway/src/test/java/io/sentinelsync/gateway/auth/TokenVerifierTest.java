@@ -145,6 +145,19 @@ class TokenVerifierTest {
                 .isEqualTo("TOKEN_INVALID");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"null", "[]", "7", "\"text\""})
+    void refusesHeaderOrSignedPayloadThatIsNoObject(String json) throws Exception {
+        JWK key = generateKey("HS256", null);
+        var token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(json));
+        token.sign(new MACSigner(key.toOctetSequenceKey()));
+        String validToken = signToken(key, Map.of());
+
+        assertThat(List.of(token.serialize(), Base64URL.encode(json) + validToken.substring(validToken.indexOf('.'))))
+                .map(text -> verifyToken(createVerifier(key), text))
+                .containsOnly("TOKEN_INVALID");
+    }
+
     @Test
     void matchesKeyWithoutIdToAnyTokenButNotTheReverse() throws Exception {
         JWK named = generateKey("HS256", "key-1");
