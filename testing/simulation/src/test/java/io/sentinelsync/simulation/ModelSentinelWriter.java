@@ -9,7 +9,6 @@ import io.sentinelsync.sentinel.protocol.BumpScheduler;
 import io.sentinelsync.sentinel.protocol.RoundScheduler;
 import io.sentinelsync.sentinel.service.SimulatedUpdater;
 import io.sentinelsync.source.Round;
-import io.sentinelsync.source.RoundRequest;
 import java.time.Duration;
 import java.util.List;
 
@@ -66,12 +65,12 @@ final class ModelSentinelWriter {
     }
 
     private void startRoundIfDue() {
-        RoundRequest request = rounds.startRound(loop.getNanos());
-        if (request != null) {
+        RoundScheduler.StartedRound started = rounds.startRound(loop.getNanos());
+        if (started != null) {
             // A task of the loop, unlike a callback, reports its exception.
-            store.startRound(request)
+            store.startRound(started.request())
                     .whenComplete((round, failure) -> loop.scheduleTask(Duration.ZERO, () -> {
-                        rounds.finishRound(requireNonNull(round, String.valueOf(failure)));
+                        rounds.finishRound(started, requireNonNull(round, String.valueOf(failure)));
                         startBumpIfDue();
                     }));
         }

@@ -64,8 +64,13 @@ public final class BumpScheduler {
         maxRequestSequence = sequence;
     }
 
-    boolean hasHeldRequests() {
-        return maxRequestSequence < lastSequence && pending.entrySet().stream().anyMatch(this::isHeld);
+    long getMinIntervalNanos() {
+        return minIntervalNanos;
+    }
+
+    boolean hasRequestsAfter(long sequence) {
+        return sequence < lastSequence
+                && pending.entrySet().stream().anyMatch(entry -> isRequestAfter(entry, sequence));
     }
 
     Iterable<Stamp.CheckpointRequest> listPendingRequests() {
@@ -73,7 +78,11 @@ public final class BumpScheduler {
     }
 
     private boolean isHeld(Map.Entry<Stamp, Long> entry) {
-        return entry.getValue() > maxRequestSequence && entry.getKey() instanceof Stamp.CheckpointRequest;
+        return isRequestAfter(entry, maxRequestSequence);
+    }
+
+    private static boolean isRequestAfter(Map.Entry<Stamp, Long> entry, long sequence) {
+        return entry.getValue() > sequence && entry.getKey() instanceof Stamp.CheckpointRequest;
     }
 
     /** Returns the time until {@link #startBump} can succeed, or empty if it awaits a stamp or the bump in flight. */

@@ -18,15 +18,21 @@ import org.jspecify.annotations.Nullable;
  * Puts a round before each bump with checkpoint requests. A bump carries a round's result only if all its requests arrived
  * before that round started (I13), so later requests wait for the next round. Barriers wait for none.
  *
- * <p>One round runs at a time, also while a bump is in flight. The next one starts only after a bump has taken the previous
- * result, so the limit on bumps also limits the reads. Until a stream registers an expectation, as it never does on
- * MongoDB, no request waits. Not thread-safe.
+ * <p>Rounds overlap each other and the bump in flight, so a request rarely waits for its round to start. Each round covers all
+ * waiting requests, and a bump takes the latest one that has finished. Until a stream registers an expectation, as it never
+ * does on MongoDB, no request waits. Not thread-safe.
  */
 public final class RoundScheduler {
     private static final long EXPIRY_NANOS = 3 * Registration.REFRESH_INTERVAL.toNanos();
 
     /** Beyond this, the streams with the oldest registrations check the source themselves. */
     private static final int MAX_REGISTRATION_COUNT = 4096;
+
+    /** A round lasts about as long as three bumps. This bounds both the running rounds and those that start between two bumps. */
+    private static final int MAX_ROUND_COUNT = 3;
+
+    /** A round for the requests through the sequence number {@code lastSequence}. */
+    public record StartedRound(RoundRequest request, long lastSequence) {}
 
     /** The stamps of one bump, and the round that followed all its checkpoint requests. */
     public record Bump(List<Stamp> stamps, @Nullable Round round) {}
@@ -39,11 +45,12 @@ public final class RoundScheduler {
     private final Map<StreamId, Entry> entries = new LinkedHashMap<>();
 
     private boolean hasRounds;
-    private boolean isRoundRunning;
-    private long roundSequence;
-    private boolean hasRoundReads;
+    private int runningCount;
+    private int countSinceBump;
+    private long lastStartNanos;
+    private long startedSequence;
+    private long finishedSequence;
     private @Nullable Round lastRound;
-    private boolean isLastRoundUnused;
 
     public RoundScheduler(BumpScheduler bumps) {
         this.bumps = bumps;
@@ -61,13 +68,17 @@ public final class RoundScheduler {
         }
     }
 
-    /** Returns the round that the caller must run and pass to {@link #finishRound}, or null if none is due. */
-    public @Nullable RoundRequest startRound(long nowNanos) {
-        if (isRoundRunning || isLastRoundUnused || !bumps.hasHeldRequests()) {
+    /** Returns a round that the caller must run and pass to {@link #finishRound}, or null. Call it after each other method. */
+    public @Nullable StartedRound startRound(long nowNanos) {
+        if (!hasRounds
+                || Math.max(runningCount, countSinceBump) >= MAX_ROUND_COUNT
+                || (runningCount > 0 && nowNanos - lastStartNanos < bumps.getMinIntervalNanos())
+                || !bumps.hasRequestsAfter(startedSequence)) {
             return null;
         }
-        isRoundRunning = true;
-        roundSequence = bumps.getLastSequence();
+        runningCount++;
+        lastStartNanos = nowNanos;
+        startedSequence = bumps.getLastSequence();
         Set<String> ruleSets = new HashSet<>();
         Set<Long> streamIds = new HashSet<>();
         for (Stamp.CheckpointRequest request : bumps.listPendingRequests()) {
@@ -86,16 +97,23 @@ public final class RoundScheduler {
                     || streamIds.contains(registration.streamId().value());
             (isAwaited ? awaited : others).add(registration.expectation());
         }
-        hasRoundReads = !awaited.isEmpty();
-        return new RoundRequest(awaited, others);
+        countSinceBump += awaited.isEmpty() ? 0 : 1;
+        return new StartedRound(new RoundRequest(awaited, others), startedSequence);
     }
 
-    /** Releases the requests that arrived before the round started. {@code round} is null if it has failed. */
-    public void finishRound(@Nullable Round round) {
-        isRoundRunning = false;
+    /**
+     * Releases the requests that arrived before {@code started}, and returns false if a later round has done so already.
+     * {@code round} is null if it has failed.
+     */
+    public boolean finishRound(StartedRound started, @Nullable Round round) {
+        runningCount--;
+        if (started.lastSequence() < finishedSequence) {
+            return false;
+        }
+        finishedSequence = started.lastSequence();
         lastRound = round == null || round.result().isEmpty() ? null : round;
-        isLastRoundUnused = hasRoundReads;
-        bumps.holdRequestsAfter(roundSequence);
+        bumps.holdRequestsAfter(finishedSequence);
+        return true;
     }
 
     /** Returns null if no bump is due. */
@@ -104,7 +122,7 @@ public final class RoundScheduler {
         if (stamps.isEmpty()) {
             return null;
         }
-        isLastRoundUnused = false;
+        countSinceBump = 0;
         return new Bump(stamps, stamps.stream().anyMatch(Stamp.CheckpointRequest.class::isInstance) ? lastRound : null);
     }
 }

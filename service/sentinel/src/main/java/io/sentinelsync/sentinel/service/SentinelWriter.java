@@ -20,8 +20,8 @@ import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
 import io.sentinelsync.sentinel.protocol.RoundScheduler;
 import io.sentinelsync.sentinel.protocol.RoundScheduler.Bump;
+import io.sentinelsync.sentinel.protocol.RoundScheduler.StartedRound;
 import io.sentinelsync.source.Round;
-import io.sentinelsync.source.RoundRequest;
 import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -178,6 +178,8 @@ final class SentinelWriter implements AutoCloseable {
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 }
                 previousSucceeded = succeeded;
+                // A bump that was sent before the first registration can have returned its requests.
+                startRoundIfDue();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -185,30 +187,32 @@ final class SentinelWriter implements AutoCloseable {
     }
 
     private void startRoundIfDue() {
-        RoundRequest request;
+        StartedRound started;
         long startNanos = System.nanoTime();
         lock.lock();
         try {
-            request = rounds.startRound(startNanos);
+            started = rounds.startRound(startNanos);
         } finally {
             lock.unlock();
         }
-        if (request != null) {
+        if (started != null) {
             Futures.onCompletion(
-                    Futures.composeAsync(() -> store.startRound(request), Runnable::run),
-                    (round, failure) -> finishRound(round, startNanos));
+                    Futures.composeAsync(() -> store.startRound(started.request()), Runnable::run),
+                    (round, failure) -> finishRound(started, round, startNanos));
         }
     }
 
-    private void finishRound(@Nullable Round round, long startNanos) {
+    private void finishRound(StartedRound started, @Nullable Round round, long startNanos) {
         lock.lock();
         try {
-            rounds.finishRound(round);
-            lastRoundStartNanos = startNanos;
-            bumpDue.signal();
+            if (rounds.finishRound(started, round)) {
+                lastRoundStartNanos = startNanos;
+                bumpDue.signal();
+            }
         } finally {
             lock.unlock();
         }
+        startRoundIfDue();
     }
 
     private DueBump awaitBump() throws InterruptedException {

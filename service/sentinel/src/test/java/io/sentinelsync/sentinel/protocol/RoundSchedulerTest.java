@@ -7,6 +7,7 @@ import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
 import io.sentinelsync.sentinel.protocol.RoundScheduler.Bump;
+import io.sentinelsync.sentinel.protocol.RoundScheduler.StartedRound;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Round;
@@ -40,18 +41,51 @@ class RoundSchedulerTest {
 
     @Test
     void keepsRequestThatArrivesDuringRoundOutOfItsBump() {
-        startRoundFor(FIRST);
-        bumps.addStamp(SECOND);
+        StartedRound first = startRoundFor(FIRST);
+        StartedRound second = startRoundFor(SECOND);
         assertThat(rounds.startBump(0)).isNull();
 
-        rounds.finishRound(FIRST_ROUND);
+        rounds.finishRound(first, FIRST_ROUND);
 
-        assertThat(rounds.startRound(0)).isNull();
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), FIRST_ROUND));
-        assertThat(rounds.startRound(0)).as("the round beside the bump").isNotNull();
-        rounds.finishRound(SECOND_ROUND);
+        rounds.finishRound(second, SECOND_ROUND);
         assertThat(bumps.completeBump()).isEqualTo(1);
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND));
+    }
+
+    @Test
+    void ignoresRoundThatLaterOneHasOvertaken() {
+        StartedRound first = startRoundFor(FIRST);
+        rounds.finishRound(startRoundFor(SECOND), SECOND_ROUND);
+
+        rounds.finishRound(first, FIRST_ROUND);
+
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), SECOND_ROUND));
+    }
+
+    @Test
+    void startsAtMostThreeRoundsBetweenBumps() {
+        for (int nonce = 10; nonce < 13; nonce++) {
+            rounds.finishRound(startRoundFor(new CheckpointRequest("orders", 1, nonce)), FIRST_ROUND);
+        }
+        bumps.addStamp(FIRST);
+
+        assertThat(rounds.startRound(0)).isNull();
+        assertThat(rounds.startBump(0).stamps()).hasSize(3);
+        assertThat(rounds.startRound(0)).isNotNull();
+    }
+
+    @Test
+    void spacesOverlappingRoundsLikeBumps() {
+        var pacedBumps = new BumpScheduler(Duration.ofNanos(10), 10);
+        var pacedRounds = new RoundScheduler(pacedBumps);
+        pacedRounds.registerExpectation(ORDERS, 0);
+        pacedBumps.addStamp(FIRST);
+        assertThat(pacedRounds.startRound(0)).isNotNull();
+        pacedBumps.addStamp(SECOND);
+
+        assertThat(pacedRounds.startRound(9)).isNull();
+        assertThat(pacedRounds.startRound(10)).isNotNull();
     }
 
     @Test
@@ -76,14 +110,12 @@ class RoundSchedulerTest {
 
     @Test
     void releasesLaterRequestsWhileNoBumpIsAcknowledged() {
-        startRoundFor(FIRST);
-        rounds.finishRound(FIRST_ROUND);
+        rounds.finishRound(startRoundFor(FIRST), FIRST_ROUND);
         assertThat(rounds.startBump(0)).isNotNull();
         bumps.addStamp(SECOND);
         bumps.failBump();
 
-        assertThat(rounds.startRound(0)).isNotNull();
-        rounds.finishRound(null);
+        rounds.finishRound(rounds.startRound(0), null);
 
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), null));
     }
@@ -92,7 +124,8 @@ class RoundSchedulerTest {
     void readsKeysOnlyOfStreamsThatRequestsWaitFor() {
         rounds.registerExpectation(PARTS, 0);
 
-        assertThat(startRoundFor(CheckpointRequest.createRoundRequest(PARTS.streamId(), 1)))
+        assertThat(startRoundFor(CheckpointRequest.createRoundRequest(PARTS.streamId(), 1))
+                        .request())
                 .isEqualTo(new RoundRequest(List.of(PARTS.expectation()), List.of(ORDERS.expectation())));
     }
 
@@ -103,13 +136,14 @@ class RoundSchedulerTest {
         rounds.registerExpectation(ORDERS, laterNanos);
         bumps.addStamp(FIRST);
 
-        assertThat(rounds.startRound(laterNanos)).isEqualTo(new RoundRequest(List.of(ORDERS.expectation()), List.of()));
+        assertThat(rounds.startRound(laterNanos).request())
+                .isEqualTo(new RoundRequest(List.of(ORDERS.expectation()), List.of()));
     }
 
-    private RoundRequest startRoundFor(Stamp request) {
+    private StartedRound startRoundFor(Stamp request) {
         rounds.registerExpectation(ORDERS, 0);
         bumps.addStamp(request);
-        RoundRequest round = rounds.startRound(0);
+        StartedRound round = rounds.startRound(0);
         assertThat(round).isNotNull();
         return round;
     }
