@@ -114,6 +114,25 @@ class CatalogRoundTest {
         assertThat(runRound().result().heldHashes()).isEmpty();
     }
 
+    /** Each poll sends listShards, which the source refuses. A bump that then avoided that server would lose its round. */
+    @Test
+    void listsResultOfRoundThatPollsFollow() {
+        for (int count = 0; count < 10; count++) {
+            Round round = runRound();
+            for (int poll = 0; poll < 8; poll++) {
+                source.listCollections(FILTER);
+            }
+            // Only a round that has opened a further socket may be omitted.
+            if (writeBump(round).isEmpty()) {
+                assertThat(runRound().connection())
+                        .extracting("server")
+                        .isEqualTo(assertThat(round.connection())
+                                .extracting("server")
+                                .actual());
+            }
+        }
+    }
+
     @Test
     void omitsResultFromBumpAfterReconnection() {
         Round round = runRound();

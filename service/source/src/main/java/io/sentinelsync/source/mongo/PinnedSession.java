@@ -11,7 +11,9 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.connection.ClusterDescription;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SourceException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -87,6 +89,22 @@ final class PinnedSession implements AutoCloseable {
     }
 
     RawBsonDocument runCommand(String commandDatabase, BsonDocument command) {
+        return runCommand(commandDatabase, command, false);
+    }
+
+    /** Returns nothing if the server refuses {@code command}. That is no failure of the server, so later sessions do not avoid it. */
+    Optional<RawBsonDocument> runOptionalCommand(String commandDatabase, BsonDocument command) {
+        try {
+            return Optional.of(runCommand(commandDatabase, command, true));
+        } catch (SourceException e) {
+            if (DriverErrors.isRefusal(e)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private RawBsonDocument runCommand(String commandDatabase, BsonDocument command, boolean isOptional) {
         long startNanos = System.nanoTime();
         try {
             RawBsonDocument reply = pin.runPinned(readPreference -> sockets.runCommand(
@@ -105,11 +123,14 @@ final class PinnedSession implements AutoCloseable {
             } else if (DriverErrors.isLogout(e)) {
                 recovery.recordLogout(client);
             }
-            pin.recordFailure();
-            throw e instanceof MongoTimeoutException selectionTimeout
+            SourceException failure = e instanceof MongoTimeoutException selectionTimeout
                     ? DriverErrors.translateSelectionTimeout(
                             command.getFirstKey(), client.getClusterDescription(), selectionTimeout)
                     : DriverErrors.translateError(command.getFirstKey(), database, e);
+            if (!isOptional || !DriverErrors.isRefusal(failure)) {
+                pin.recordFailure();
+            }
+            throw failure;
         } catch (IllegalStateException e) {
             throw DriverErrors.createClosedError(e);
         }

@@ -64,18 +64,10 @@ final class ShardCounter {
     }
 
     private static Optional<Integer> readShardCount(PinnedSession session, String commandName) {
-        try {
-            BsonDocument reply =
-                    session.runCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument(commandName, new BsonInt32(1)));
-            int count = commandName.equals("listShards")
-                    ? reply.getArray("shards", new BsonArray()).size()
-                    : reply.getDocument("map", new BsonDocument()).size();
-            return count > 0 ? Optional.of(count) : Optional.empty();
-        } catch (SourceException e) {
-            if (DriverErrors.isRefusal(e)) {
-                return Optional.empty();
-            }
-            throw e;
-        }
+        return session.runOptionalCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument(commandName, new BsonInt32(1)))
+                .map(reply -> commandName.equals("listShards")
+                        ? reply.getArray("shards", new BsonArray()).size()
+                        : reply.getDocument("map", new BsonDocument()).size())
+                .filter(count -> count > 0);
     }
 }

@@ -3,6 +3,8 @@ package io.sentinelsync.source.mongo;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoException;
@@ -35,7 +37,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -60,7 +61,7 @@ final class SourceClients implements AutoCloseable {
     private final SourceSettings settings;
 
     private final ShardCounter shards;
-    private final AtomicLong openedWriteSocketCount = new AtomicLong();
+    private final Multiset<ServerAddress> openedWriteSockets = ConcurrentHashMultiset.create();
     private final ServerHealth health = new ServerHealth();
     private final ReconnectionDetector reconnections = new ReconnectionDetector();
     private final SocketInspector sockets = new SocketInspector(reconnections);
@@ -131,7 +132,7 @@ final class SourceClients implements AutoCloseable {
     }
 
     WriteConnection describeWriteConnection(@Nullable ServerAddress server) {
-        return new WriteConnection(server, getConnectionGeneration(), openedWriteSocketCount.get());
+        return new WriteConnection(server, getConnectionGeneration(), openedWriteSockets.count(server));
     }
 
     /** Like {@link #openWriteSession}, with a timeout that can grow. Blocks. */
@@ -285,7 +286,7 @@ final class SourceClients implements AutoCloseable {
             var socketCounter = new ConnectionPoolListener() {
                 @Override
                 public void connectionReady(ConnectionReadyEvent event) {
-                    openedWriteSocketCount.incrementAndGet();
+                    openedWriteSockets.add(event.getConnectionId().getServerId().getAddress());
                 }
             };
             writeClient = MongoClients.create(configureClient(
