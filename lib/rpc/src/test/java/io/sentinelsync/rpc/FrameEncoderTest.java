@@ -6,16 +6,15 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
-import io.sentinelsync.core.RateLimitedLogger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,22 +33,21 @@ class FrameEncoderTest {
 
     @BeforeEach
     void attachReceiver() {
-        var registry = new MethodRegistry();
-        for (var method : List.of(SEND_ROWS, SEND_BLOCK)) {
-            registry.register(method, request -> {
-                received.add(request);
-                return CompletableFuture.completedFuture(request);
-            });
-        }
-        new InboundConnection(new InboundConnection.Server(
-                        registry,
-                        new Handshake(RpcSettings.forLoopback(0)),
-                        peer -> new PeerActivity(),
-                        new RateLimitedLogger(InboundConnection.class),
-                        encoder,
-                        new SendQueue.Budget(1 << 20),
-                        (source, greeting) -> {}))
-                .attachTo(channel);
+        new FrameHandler() {
+            @Override
+            void handleFrame(Channel source, int type, long callId, BinaryReader body) {
+                assertThat(RpcMethod.WireId.readFrom(body)).isIn(SEND_ROWS.getWireId(), SEND_BLOCK.getWireId());
+                received.add(Codec.BYTES.decoder().apply(body));
+            }
+
+            @Override
+            void handleGreeting(Channel source, Greeting greeting) {}
+
+            @Override
+            void handleFailure(Channel source, Throwable cause) {
+                throw new AssertionError(cause);
+            }
+        }.attachTo(channel);
     }
 
     @Test

@@ -90,7 +90,12 @@ class ProvisionalSpoolTest {
 
     @BeforeEach
     void recordInitialSegment() {
-        meters.config().onMeterAdded(meter -> hasStartedSpool = true);
+        // The service registers one meter itself, and a spool registers the others.
+        meters.config().onMeterAdded(meter -> {
+            if (!meter.getId().getName().equals(IngestService.SOURCE_LATENCY_METER)) {
+                hasStartedSpool = true;
+            }
+        });
         directory = new SpoolDirectory(path);
         recordSegment(1);
         initialSegmentIds = directory.listSegments();

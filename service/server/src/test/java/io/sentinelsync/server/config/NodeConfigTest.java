@@ -168,12 +168,13 @@ class NodeConfigTest {
                 Method accessor =
                         defaults.getClass().getMethod(CaseFormat.LOWER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, key));
                 boolean isDuration = accessor.getReturnType() == Duration.class;
+                String value = accessor.getReturnType() == List.class ? "[a7]" : "7";
                 String line =
-                        "%s: {%s: %s}\n".formatted(section.replace("gateway.", "  "), key, isDuration ? "7s" : "7");
+                        "%s: {%s: %s}\n".formatted(section.replace("gateway.", "  "), key, isDuration ? "7s" : value);
 
                 assertThat(accessor.invoke(sections.get(section).apply(readConfig(MINIMAL + line))))
                         .as(path)
-                        .hasToString(isDuration ? "PT7S" : "7");
+                        .hasToString(isDuration ? "PT7S" : value);
             }
         }
     }
