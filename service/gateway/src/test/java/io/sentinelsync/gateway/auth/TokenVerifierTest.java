@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.nimbusds.jose.JOSEException;
@@ -33,7 +34,6 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.TokenSettings;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -311,13 +312,15 @@ class TokenVerifierTest {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             }
         });
-        var downloader = new JwksDownloader(
-                URI.create("http://127.0.0.1:%d/endless"
-                        .formatted(server.getAddress().getPort())),
-                false,
-                Duration.ofMillis(200));
+        jwksPath = "/endless";
+        fetchExecutor = ForkJoinPool.commonPool();
 
-        assertThatThrownBy(downloader::downloadBody).isInstanceOf(InterruptedIOException.class);
+        TokenVerifier verifier = createVerifier(null);
+
+        // The cache ends a fetch after 30 s.
+        assertThat(await().atMost(Duration.ofSeconds(45)).until(verifier::listJwksFailures, list -> !list.isEmpty()))
+                .singleElement()
+                .satisfies(failure -> assertThat(failure.cause()).contains("InterruptedIOException"));
     }
 
     @ParameterizedTest
