@@ -34,6 +34,7 @@ Only the chosen option was built. The others were rejected from reading the code
   That insert now counts, and the count is logged with each entry. A dump that lacks the latest documents had the same effect, so 90% suffice once no key has returned for as long as the others took.
 - **Quick reloads counted as none.** The same tester reloaded 30 small collections in turn. Each load ended before its first sample, so the limit of 10 s ended the wait, and a later large reload was published half done.
   A restored key, and the inserts before the first sample, now count as a load for that limit.
+- **An import can drop everything first.** A collection whose turn had not come was scanned as empty after 3 s. It now waits for as long as another dropped collection is being loaded.
 - **The estimate misled the test for a rename.** On DocumentDB a new identity with more documents than insert events is a rename. With a margin of only a factor of 2, one insert and an estimate of 5 made
   33 of 126 simulated runs scan too early. Once there is an insert, the estimate must now exceed that by 1,000.
 - **The random simulation lost a known bug.** Its streams spent 3 s in a snapshot after each drop, so 400 seeds no longer reached the race of [a rename after `$out`](bug-rename-after-out.md). Most seeds therefore run without the wait.

@@ -253,6 +253,22 @@ class ReloadTest extends ScenarioTestBase {
     }
 
     @Test
+    void waitsForCollectionThatIsLoadedAfterAnother() {
+        putDocuments("parts", 0, DOCUMENT_COUNT);
+        settleStream();
+
+        dropCollection("parts");
+        dropCollection(ORDERS);
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            putDocuments("parts", id, 1);
+            loop.runFor(LOAD_INTERVAL);
+        }
+        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
     void endsWaitOnRequestAndWaitsAgainAfterNextCheckpoint() {
         assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
                 .isFalse();

@@ -17,6 +17,8 @@ final class CollectionReload {
     enum Verdict {
         UNDECIDED,
         LOADING,
+        /** A whole window has passed, and no load has begun. */
+        UNLOADED,
         ENDED
     }
 
@@ -46,6 +48,7 @@ final class CollectionReload {
     private long restoredCount;
     private long sampledRestoredCount = NO_SAMPLE;
     private long firstSampleNanos;
+    private boolean hasBeenLoading;
 
     /** When a sample last had further restored keys. */
     private long lastRestoreNanos;
@@ -142,8 +145,12 @@ final class CollectionReload {
         // The usual rate can be that of an earlier load, so restored keys count whatever that rate is.
         boolean isLoading = phase != Phase.REPLACED
                 && (inserts.showsLoad(usualPerSecond) || restores.showsLoad(InsertRates.MIN_PER_SECOND));
-        if (inserts.hasFullWindow() && (!isLoading || isRefilled(nowNanos))) {
+        hasBeenLoading |= isLoading;
+        if (inserts.hasFullWindow() && isRefilled(nowNanos)) {
             return Verdict.ENDED;
+        }
+        if (inserts.hasFullWindow() && !isLoading) {
+            return hasBeenLoading ? Verdict.ENDED : Verdict.UNLOADED;
         }
         return isLoading || hasProgress ? Verdict.LOADING : Verdict.UNDECIDED;
     }

@@ -258,7 +258,8 @@ final class ReloadWait {
                 effects.recordEvent(describeWait());
             }
         }
-        return verdict == Verdict.ENDED;
+        // An import can drop all its collections first, and then load them one after another.
+        return verdict == Verdict.ENDED || (verdict == Verdict.UNLOADED && idleNanos >= GrowthMeter.WINDOW.toNanos());
     }
 
     /** Adds the state to the next entry. Below feature level 6, a new leader scans the postponed collections at once. */
