@@ -35,6 +35,8 @@ Only the chosen option was built. The others were rejected from reading the code
 - **Quick reloads counted as none.** The same tester reloaded 30 small collections in turn. Each load ended before its first sample, so the limit of 10 s ended the wait, and a later large reload was published half done.
   A restored key, and the inserts before the first sample, now count as a load for that limit.
 - **An import can drop everything first.** A collection whose turn had not come was scanned as empty after 3 s. It now waits for as long as another dropped collection is being loaded.
+- **A retried reload was miscounted.** A poll that showed a second drop discarded the retry's first inserts, and a first attempt between two polls counted twice, so the tester's client fell to 430 of 1,000 rows.
+  Only inserts that certainly preceded the drop are discarded now, and no count ends the wait while keys still return.
 - **The estimate misled the test for a rename.** On DocumentDB a new identity with more documents than insert events is a rename. With a margin of only a factor of 2, one insert and an estimate of 5 made
   33 of 126 simulated runs scan too early. Once there is an insert, the estimate must now exceed that by 1,000.
 - **The random simulation lost a known bug.** Its streams spent 3 s in a snapshot after each drop, so 400 seeds no longer reached the race of [a rename after `$out`](bug-rename-after-out.md). Most seeds therefore run without the wait.

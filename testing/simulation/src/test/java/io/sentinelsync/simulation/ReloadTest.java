@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.source.GrowthMeter;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
@@ -175,7 +176,7 @@ class ReloadTest extends ScenarioTestBase {
         loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
         insertRepeatedly(UNSELECTED_OWNER);
 
-        assertAnsweredWithin(MAX_DROP_DELAY);
+        assertWaitEndsAfterOneWindow();
         assertThat(countRemovals()).isZero();
     }
 
@@ -206,6 +207,26 @@ class ReloadTest extends ScenarioTestBase {
 
         assertAnsweredWithin(LOAD_INTERVAL.multipliedBy(DOCUMENT_COUNT).plus(MAX_DROP_DELAY));
         assertThat(countRemovals()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForRetriedReloadAndNoLonger(boolean isFirstAttemptBetweenPolls) {
+        dropCollection(ORDERS);
+        simulation.runUntil(() -> findWait() != null);
+        if (isFirstAttemptBetweenPolls) {
+            putDocuments(ORDERS, 0, 60);
+        } else {
+            loadOrders(0, 60, FIRST_OWNER);
+        }
+
+        dropCollection(ORDERS);
+        putDocuments(ORDERS, 0, 20);
+        loadOrders(20, DOCUMENT_COUNT - 20, FIRST_OWNER);
+        insertRepeatedly(UNSELECTED_OWNER);
+
+        assertWaitEndsAfterOneWindow();
+        assertThat(countRemovals()).isZero();
     }
 
     @Test
@@ -325,6 +346,13 @@ class ReloadTest extends ScenarioTestBase {
                 .as("the scan starts before a wait could have ended")
                 .isTrue();
         simulation.awaitConvergence();
+    }
+
+    private void assertWaitEndsAfterOneWindow() {
+        assertThat(loop.runUntil(() -> findWait() == null, GrowthMeter.WINDOW.plusSeconds(1)))
+                .as("the wait has ended")
+                .isTrue();
+        assertAnsweredWithin(MAX_DROP_DELAY);
     }
 
     private void assertAnsweredWithin(Duration timeout) {

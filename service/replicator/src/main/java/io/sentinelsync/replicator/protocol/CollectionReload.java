@@ -46,6 +46,11 @@ final class CollectionReload {
     private String identity;
     private long loadedCount;
     private long restoredCount;
+    private long restoredCountAtRequest;
+
+    /** The part of {@link #restoredCount} that precedes any drop which no poll has shown yet. */
+    private long confirmedRestoredCount;
+
     private long sampledRestoredCount = NO_SAMPLE;
     private long firstSampleNanos;
     private boolean hasBeenLoading;
@@ -85,9 +90,19 @@ final class CollectionReload {
         return identity;
     }
 
-    void observeInsert(EvaluatedDocument document) {
-        loadedCount += document.indexRecord() == null ? 0 : 1;
-        restoredCount += index.readValue(document.indexKey()) == null ? 0 : 1;
+    void observeChange(EvaluatedDocument document) {
+        boolean hasRecord = document.indexRecord() != null;
+        if (document.isInsert()) {
+            loadedCount += hasRecord ? 1 : 0;
+            restoredCount += index.readValue(document.indexKey()) == null ? 0 : 1;
+        } else if (!hasRecord && restoredCount > 0 && index.readValue(document.indexKey()) != null) {
+            // An application can delete and insert one key forever.
+            restoredCount--;
+        }
+    }
+
+    void observePollRequest() {
+        restoredCountAtRequest = restoredCount;
     }
 
     /** Reports what a poll has listed, which is null for an absent collection. Returns whether that shows a further drop or rename. */
@@ -105,9 +120,10 @@ final class CollectionReload {
         identity = listedIdentity == null ? identity : listedIdentity;
         if (isRepeated) {
             loadedCount = 0;
-            restoredCount = 0;
+            restoredCount = Math.max(0, restoredCount - confirmedRestoredCount);
             clearSamples();
         }
+        confirmedRestoredCount = isRepeated ? 0 : restoredCountAtRequest;
         return isFirst || isRepeated;
     }
 
@@ -157,14 +173,15 @@ final class CollectionReload {
 
     /** Returns whether further inserts restore nothing. This ends the wait for an application that was idle before the drop. */
     private boolean isRefilled(long nowNanos) {
-        long maxIndexedCount = restoredCount;
-        if (!restores.showsLoad(0)) {
-            maxIndexedCount = Math.max(maxIndexedCount, loadedCount / MAX_SIZE_FACTOR);
-            // Rules can select few documents, so the pause between two restored keys must be long for this load.
-            if (nowNanos - lastRestoreNanos >= lastRestoreNanos - firstSampleNanos) {
-                maxIndexedCount = Math.max(maxIndexedCount, (long) (restoredCount / MIN_RESTORED_FRACTION));
-            }
+        // A retried load restores keys twice, so the count alone does not show that all have returned.
+        if (restores.showsLoad(0)) {
+            return false;
         }
+        // Rules can select few documents, so the pause between two restored keys must be long for this load.
+        boolean isPauseLong = nowNanos - lastRestoreNanos >= lastRestoreNanos - firstSampleNanos;
+        long maxIndexedCount = Math.max(
+                loadedCount / MAX_SIZE_FACTOR,
+                isPauseLong ? (long) (restoredCount / MIN_RESTORED_FRACTION) : restoredCount);
         return hasAtMostKeys(maxIndexedCount);
     }
 

@@ -131,11 +131,11 @@ final class ReloadWait {
         CollectionReload reload = reloads.get(document.collection());
         if (document.isInsert()) {
             rates.observeInsert(document.collection());
-            if (reload != null) {
-                reload.observeInsert(document);
-                // The next entry's position covers the insert, so a new leader would not count it.
-                isChanged = true;
-            }
+        }
+        if (reload != null) {
+            reload.observeChange(document);
+            // The next entry's position covers the event, so a new leader would not count it.
+            isChanged = true;
         }
         return reload != null;
     }
@@ -143,6 +143,7 @@ final class ReloadWait {
     /** Reports the request of a poll, and returns the collections for which that poll need not plan ranges. */
     Set<String> observePollRequest(long nowNanos) {
         rates.observePollRequest(nowNanos);
+        reloads.values().forEach(CollectionReload::observePollRequest);
         return Maps.filterValues(reloads, reload -> reload.getPhase() != Phase.UNLISTED)
                 .keySet();
     }
