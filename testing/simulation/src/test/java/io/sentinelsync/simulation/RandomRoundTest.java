@@ -70,7 +70,7 @@ class RandomRoundTest {
 
         void runBursts() {
             source.maxReadLagCommits = loop.drawElement(List.of(0, 0, 5));
-            simulation.messageFaultProbability = loop.drawElement(List.of(0.0, 0.05));
+            double messageFaultProbability = loop.drawElement(List.of(0.0, 0.1));
             simulation.addStream(ModelDocument.ALL_OWNERS);
             for (int burst = 0; burst < BURST_COUNT; burst++) {
                 String collection = loop.drawElement(COLLECTIONS);
@@ -81,11 +81,14 @@ class RandomRoundTest {
                 loop.runFor(loop.drawDuration(1500));
                 // A held cursor lets the source run ahead of the stream's expectation.
                 source.holdsCursors = loop.drawChance(0.3);
+                simulation.messageFaultProbability = messageFaultProbability;
                 for (int count = loop.getRandom().nextInt(3, 10); count > 0; count--) {
                     runStep(collection);
                     loop.runFor(loop.drawDuration(loop.drawChance(0.8) ? 3 : 30));
                 }
                 source.holdsCursors = false;
+                // Two lost scan requests in a row would outlast the time that the checker allows for a detection.
+                simulation.messageFaultProbability = 0;
                 simulation.awaitConvergence();
             }
         }

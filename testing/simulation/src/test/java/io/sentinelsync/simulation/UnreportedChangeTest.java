@@ -58,6 +58,21 @@ class UnreportedChangeTest extends ScenarioTestBase {
         assertAnswerEqualsSource();
     }
 
+    /** The scan finds no difference, but the checkpoint of the request's first bump lacks the document. */
+    @Test
+    void answersAfterRenameIntoRulesIfUpdateOfEveryDocumentPrecedesScan() {
+        stream.getLeader().protocol.setScansPaused(true);
+        source.renameIntoRules(PARTS, FIRST_OWNER);
+        stream.checker.exemptCollection(PARTS);
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(2));
+        putParts(0, 1);
+        stream.getLeader().protocol.setScansPaused(false);
+
+        simulation.runUntil(() -> stream.checker.isAnswered(nonce));
+        assertConvergesWithoutResnapshot();
+    }
+
     @Test
     void answersAfterRenameIntoRulesAndBulkLoad() {
         source.beforeChunkRead = () -> {

@@ -123,6 +123,13 @@ final class AnswerGate {
         }
         boolean wasIndexed = sequencer.applyChange(document);
         referenceKey.observeChange(document, wasIndexed);
+        if (!document.isInsert()
+                && !wasIndexed
+                && (!catalog.hasIdentity(collection) || ranges.findRange(collection, indexKey) != null)) {
+            // A rename can have brought the document. After this event, the scan no longer finds that the index lacked
+            // it.
+            sequencer.markCheckpointsIncomplete();
+        }
         suspectedKeys.remove(collection, indexKey);
         Bytes checkedKey = checkedKeys.get(collection);
         if (!document.isInsert() && indexKey.equals(checkedKey)) {

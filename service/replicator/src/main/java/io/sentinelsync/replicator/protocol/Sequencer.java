@@ -52,6 +52,9 @@ final class Sequencer {
     /** The checkpoint ID of the last covered request that needs a check. */
     private long lastUnverifiedId;
 
+    /** The checkpoints through this ID can lack rows of the source, so they are no answers. */
+    private long lastIncompleteId;
+
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
     private List<Operation> operations = new ArrayList<>();
     private long pendingBytes;
@@ -207,14 +210,25 @@ final class Sequencer {
         while (!coveredRequests.isEmpty()
                 && (coveredRequests.element().checkpointId() <= lastId
                         || verifiedIds.contains(coveredRequests.element().checkpointId()))) {
-            answerListener.accept(coveredRequests.element());
-            answeredRequests.add(coveredRequests.remove());
-            pendingBytes += 24;
+            ObservedRequest request = coveredRequests.remove();
+            if (request.checkpointId() > lastIncompleteId) {
+                answerListener.accept(request);
+                answeredRequests.add(request);
+                pendingBytes += 24;
+            }
         }
         ObservedRequest oldest = coveredRequests.isEmpty() ? unansweredRequests.peek() : coveredRequests.peek();
         verifiedIds
                 .headSet(oldest == null ? Long.MAX_VALUE : oldest.checkpointId())
                 .clear();
+    }
+
+    /**
+     * Reports that the checkpoints so far can lack a row. Their requests are discarded when they would be answered, and the
+     * gateways then repeat them. Until then they still make the scan urgent that they wait for.
+     */
+    void markCheckpointsIncomplete() {
+        lastIncompleteId = CheckpointIds.fromCounter(highestCounter);
     }
 
     /** Returns whether the sentinel event that was just observed has requests for this stream. */
