@@ -72,10 +72,6 @@ class RenameDetectorTest implements RenameDetector.Database {
                 .isEmpty();
     }
 
-    /**
-     * This is also a limit of the guarantees. An insert into {@code orders} under the temporary name {@code copy}, which another
-     * collection has taken since, leaves the same event, listing and selected documents.
-     */
     @Test
     void ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge() {
         DocumentChange copied = createInsert("copy", 1);
@@ -493,12 +489,27 @@ class RenameDetectorTest implements RenameDetector.Database {
      */
     @Test
     void cannotReportWriteUnderExcludedName() {
-        storedDocuments.put("orders", createWrite("audit", 1, 2).document());
-        queryCount = 0;
+        DocumentChange update = createWrite("audit", 1, 2);
+        storedDocuments.put("orders", update.document());
 
         assertThat(detector.listExcludedNames()).containsExactly("audit");
-        assertThat(detector.resolveEvents(List.of(SENTINEL))).containsExactly(SENTINEL);
-        assertThat(queryCount).isZero();
+        // The source omits the event. Even with it, the listing would show that audit is an unselected collection.
+        assertThat(listReportedCollections(SENTINEL)).isEmpty();
+        assertThat(listReportedCollections(update, SENTINEL)).isEmpty();
+    }
+
+    /** {@link #ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge} has the same event, listing and selected documents. */
+    @Test
+    void cannotReportInsertUnderTemporaryNameThatAnotherCollectionHasNow() {
+        DocumentChange insert = createInsert("temporary", 1);
+        storedDocuments.put("orders", insert.document());
+        identities.put("temporary", "third");
+
+        assertThat(listReportedCollections(insert)).isEmpty();
+
+        // The same insert is reported while no collection has the name.
+        identities.remove("temporary");
+        assertThat(listReportedCollections(insert)).containsExactly("orders");
     }
 
     @Test

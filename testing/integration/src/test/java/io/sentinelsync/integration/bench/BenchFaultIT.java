@@ -3,20 +3,13 @@ package io.sentinelsync.integration.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.bench.fault.ActionOutcome;
-import io.sentinelsync.bench.measure.Distribution;
-import io.sentinelsync.bench.measure.Series;
-import io.sentinelsync.bench.measure.SeriesNames;
 import io.sentinelsync.bench.report.Report;
-import io.sentinelsync.bench.report.ReportBuilder;
-import io.sentinelsync.bench.report.RunResult;
 import io.sentinelsync.bench.run.BenchSettings;
 import io.sentinelsync.bench.run.Benchmark;
-import io.sentinelsync.bench.workload.Metric;
 import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,7 +63,7 @@ class BenchFaultIT {
 
     @Test
     void keepsInvariantsThroughMigrationMembershipChangesAndCrash() throws Exception {
-        RunResult result = measureChecked("""
+        Report report = runChecked("""
                 duration_s: 18
                 preload:
                 - {action: bulk_write, collection: work_orders, count: 300, operations: {insert: 1, update: 1, delete: 1}}
@@ -88,27 +81,13 @@ class BenchFaultIT {
                 - {at_s: 9, action: crash, target: "replicator_of:field_v2", restart_after_s: 2}
                 """);
 
-        // A migration moves nobody to a stream that lags, so on a slow machine the clients move after the measured
-        // period.
-        long fullDownloadCount = Stream.of("probe", "mobile")
-                .map(cohort -> result.measurements()
-                        .series()
-                        .getOrDefault(SeriesNames.forCohort(Metric.FULL_DOWNLOADS, cohort), new Series()))
-                .flatMap(series -> series.getDistributions().tailMap(0).values().stream())
-                .mapToLong(Distribution::getCount)
-                .sum();
-        assertThat(fullDownloadCount).isGreaterThanOrEqualTo(60);
+        assertThat(report.metrics().get("full_downloads").count()).isGreaterThanOrEqualTo(60);
     }
 
     private Report runChecked(String scenario) throws IOException, InterruptedException {
-        return ReportBuilder.createReport(measureChecked(scenario));
-    }
-
-    private RunResult measureChecked(String scenario) throws IOException, InterruptedException {
         String text = BenchWorkloads.extendLightLoad(scenario);
-        RunResult result = Benchmark.measureWorkload(
+        Report report = Benchmark.runWorkload(
                 new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory));
-        Report report = ReportBuilder.createReport(result);
         String summary = report.formatSummary() + "\nLogs: " + directory;
 
         assertThat(report.violations()).as(summary).isEmpty();
@@ -118,6 +97,6 @@ class BenchFaultIT {
                 .as(summary)
                 .contains("confirmation_ms", "propagation_ms", "removal_ms")
                 .noneMatch(name -> name.startsWith("unplanned_restarts"));
-        return result;
+        return report;
     }
 }
