@@ -46,6 +46,17 @@ class RandomSimulationTest {
             .put(Defect.CHANGEOVER_IS_NOT_VERIFIED, "P1: .*")
             .buildOrThrow();
 
+    /** The only other violations that may precede a defect's expected one. */
+    private static final Map<Defect, String> SIDE_EFFECTS = Map.of(
+            // A stale spool can cause just a re-snapshot.
+            Defect.SPOOL_KEEPS_FIRST_RULES, "P5: .* has no cause",
+            // The check at the end of a snapshot misses the truncation too.
+            Defect.CHECK_IGNORES_REFERENCE_KEYS, "P2: .*",
+            // The worker's rows can be in a bucket whose rules do not select them.
+            Defect.WORKER_KEEPS_FIRST_RULES, "I11: .*",
+            // This defect disables the probes too, so a truncation that no request follows is never found.
+            Defect.ANSWER_WITHOUT_CATALOG_CHECK, "P2: .*");
+
     private record Failure(long seed, Throwable cause) {}
 
     @ParameterizedTest(name = "hasSpools={0}")
@@ -108,15 +119,18 @@ class RandomSimulationTest {
                 "UNSOUND_EXPECTATION_IS_ACCEPTED"
             })
     void findsIntroducedDefect(Defect defect) {
-        // With some seeds, a defect breaks another promise first. The checker must also find the expected violation.
-        assertThat(LongStream.rangeClosed(1, SEEDS_PER_DEFECT)
-                        .mapToObj(seed -> runSeed(seed, defect, defect.needsSpools(), selectVariant(defect)))
-                        .flatMap(Optional::stream)
-                        .filter(failure -> failure.cause() instanceof PromiseChecker.Violation violation
-                                && violation.getMessage().matches(VIOLATED_PROMISES.get(defect)))
-                        .findFirst())
-                .as("a violation that matches \"%s\"", VIOLATED_PROMISES.get(defect))
-                .isPresent();
+        for (long seed = 1; seed <= SEEDS_PER_DEFECT; seed++) {
+            Optional<Failure> failure = runSeed(seed, defect, defect.needsSpools(), selectVariant(defect));
+            if (failure.isPresent()) {
+                Throwable cause = failure.orElseThrow().cause();
+                assertThat(cause).as("seed=%d", seed).isInstanceOf(PromiseChecker.Violation.class);
+                if (!SIDE_EFFECTS.containsKey(defect) || !cause.getMessage().matches(SIDE_EFFECTS.get(defect))) {
+                    assertThat(cause).as("seed=%d", seed).hasMessageMatching(VIOLATED_PROMISES.get(defect));
+                    return;
+                }
+            }
+        }
+        throw new AssertionError("No seed has a violation that matches " + VIOLATED_PROMISES.get(defect));
     }
 
     @Test
