@@ -14,6 +14,7 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.SourceError;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -164,8 +165,9 @@ class SharedScanTest extends ScenarioTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"worker", "restartedWorker", "leader"})
+    @ValueSource(strings = {"worker", "workerOfLeader", "restartedWorker", "leader"})
     void continuesAfterCrashBetweenHashesAndRows(String victim) {
+        List<ModelWorker> crashedWorkers = new ArrayList<>();
         var crashCount = new AtomicInteger();
         for (ModelWorker worker : simulation.workers) {
             worker.beforeRowsRead = () -> {
@@ -176,11 +178,12 @@ class SharedScanTest extends ScenarioTestBase {
                     stream.getLeader().crashLeader();
                     stream.electLeader();
                 } else {
+                    crashedWorkers.add(worker);
                     worker.crashWorker();
                 }
                 if (victim.equals("restartedWorker")) {
                     worker.startWorker();
-                } else if (victim.equals("worker") && worker.equals(simulation.getWorkerOfLeaders())) {
+                } else if (victim.equals("workerOfLeader")) {
                     // Only this worker reads the tail of a range, and it cannot stay down while its node runs.
                     loop.scheduleTask(Duration.ofMinutes(1), worker::startWorker);
                 }
@@ -189,9 +192,19 @@ class SharedScanTest extends ScenarioTestBase {
         simulation.chunkDelay = Duration.ofMillis(500);
 
         changeDocumentsUnseen();
+        if (victim.startsWith("worker")) {
+            // Until the crash, the leader reads only from the victim.
+            simulation.runUntil(() -> {
+                stream.getLeader().avoidWorker(simulation.workers.get(victim.equals("worker") ? 0 : 1).id);
+                return crashCount.get() > 0;
+            });
+        }
 
         assertResnapshotsOnce(SourceError.RESUME_TOKEN_REJECTED);
         assertThat(crashCount).hasValue(2);
+        if (victim.startsWith("worker")) {
+            assertThat(crashedWorkers).containsExactly(simulation.workers.get(victim.equals("worker") ? 1 : 0));
+        }
         assertThat(listNewOperations()).containsExactlyInAnyOrder("REMOVE owner0 3", "PUT owner0 90");
         assertThat(source.scannedCollections.size()).isLessThan(DOCUMENT_COUNT * 5 / 4);
     }

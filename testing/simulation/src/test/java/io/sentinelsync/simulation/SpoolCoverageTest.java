@@ -6,6 +6,7 @@ import io.sentinelsync.source.CollectionFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,8 +36,13 @@ class SpoolCoverageTest {
 
     /** The peers copy the segments, and purge those copies at about the time at which the backlog ends. */
     private void assertReportsSingleCopy() {
+        long neededCounter = wideStream.getProgress().highestCounter() + 1;
+        simulation.runUntil(() -> Stream.of(0, 2)
+                .flatMap(index -> simulation.spools.get(index).getStatus().heldCounters().stream())
+                .allMatch(range -> range.first() > neededCounter));
+        // The peers exchange their states once a second.
+        simulation.loop.runFor(Duration.ofSeconds(2));
         ModelSpool spool = simulation.spools.get(1);
-        simulation.loop.runUntil(() -> spool.getStatus().soleCounterCount() > 0, Duration.ofSeconds(10));
         assertThat(spool.getStatus().soleCounterCount())
                 .as("soleCounterCount of %s", spool.getStatus())
                 .isPositive();
