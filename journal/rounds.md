@@ -1,0 +1,57 @@
+# One round of reads before the bump
+
+**Problem.** On DocumentDB, 0.5.0 answered a request after seven sequential commands and two deliveries, and each stream checked alone. The check and its barrier were two thirds of a
+confirmation. With 100 collections and twelve streams, 20 edits a second caused 2,290 source commands a second. The check also listed the collections beside its key queries, so
+[a rename could hide a `$out`](bug-rename-after-out.md).
+
+**Decision.** Streams register an expectation, and the sentinel writer checks all of them before the bump: keys first, then the listing and the shard count. The bump is also the barrier
+that reveals a reinserted key. Invariant I13 states the order, and `RoundTracker` has the argument.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When is a listed expectation sound? | If its hash is that of the stream's expectation at the bump's event. That needs no history, also in a new leader | Tracking the events that invalidate each registration. It would also accept a key that was deleted after the round, but reference keys changed 0 times in 35 s of the peak's writes at a fiftieth |
+| Which requests does a bump answer? | Its own, and only after all earlier ones | Answers out of order. Gateways resend a request that a later answer overtakes, and take an answer as proof for all lower ones |
+| The standby | Runs rounds too, at most three for each of its 20 bumps a second | Leaving its requests to each stream's own check, which would slow exactly the requests that are already late |
+| A bump that does not list the stream | A further round, and then the stream's own check | An RPC that returns the writer's reads. The own check also isolates one stream's slow collection, with a timeout of its own |
+| Whose keys are read? | Those of the rule sets with a request in the bump. The one listing serves all streams | All keys in each round |
+| Key queries | One `$unionWith` for 25 collections. The engine's source implements it as `UNION ALL`; it was run on MongoDB and the simulator, not on the engine. A refusal falls back to one query for each collection | One union for all: the engine nests a subquery for each stage, and one lock blocks the whole command. 25 is not tuned |
+| Proof that the reads are current | They use the writes' client and the bump's server, and that client opens no socket to it in between | The connection generation alone. A new socket can reach a new primary before a monitor notices |
+| An old result in the sentinel | It counts only beside its bump's nonce | Clearing it in every bump, which a writer with a stale feature level would omit |
+
+The deadline of each step is a tenth of the operation timeout. A round's p99 was 22 ms on a quiet machine and 48 ms on a busy one, so 100 ms ends only stuck reads. On a machine with seven runnable threads
+for each core, a quarter of the reads missed it, and those requests took the slower paths.
+
+## Measurements
+
+`peak.yaml --scale-down --cold-data 0 --hot-data 0.1`, 40 s after 40 s of warm-up, alternated on a quiet machine. No run had a violation.
+
+| Build | p50, ms | p99, ms | Cores | Bumps/s |
+|---|---|---|---|---|
+| 0.5.0 | 39.2; 36.4; 35.1 | 73.2; 67.6; 70.7 | 4.7; 4.5; 4.3 | 147 |
+| One round at a time | 26.1; 35.8; 31.5 | 66.6; 99.3; 81.9 | 3.5; 4.2; 4.0 | 65 |
+
+The first version had a worse p99, for two reasons:
+
+- **About 7% of the answers missed their round.** The first guess was deleted reference keys, but an instrumented run had none. The bumps changed routers instead. Each poll sends `listShards`, the source refuses it,
+  and that counted as a failure of the router. A bump on another router omits its round. A refusal of that command no longer counts.
+- **A request waited 7 to 11 ms for the running round.** Up to three now overlap, because a round took about as long as three bumps.
+
+With both changes, 100 collections, twelve streams and 20 edits a second, on three nodes of a busy machine, in one run:
+
+| | Source commands/s | Of which key queries | Cores | p50 / p99, ms |
+|---|---|---|---|---|
+| 0.5.0, measured on another day | 2,290 | Not recorded | 4.7 | 117 / 310 |
+| Rounds | 363 | 80 | 2.3 | 33 / 105 |
+
+## Not built
+
+Each step of a round costs the simulator a no-op commit, and its union reads the collections one after another. The listing could run beside the bump, with its result sent to the leaders by RPC. That is safe,
+because the listing only has to follow the key queries, and it would remove one of the three sequential commands. It needs a further message and a wait for it, and its gain is not measured.
+
+## Tests
+
+`RandomSimulationTest` found none of three planted defects of rounds in 200 seeds each: its faults are too far apart, and its renamed collections had events that made the stream withdraw its expectation.
+`RoundTest` arranges each interleaving, and `RoundDefectTest` shows that each defect then gives an early answer. `RandomRoundTest` mixes them on three keys. It finds two of the defects, and it found
+[an older early answer](bug-update-hides-rename-into-rules.md). No random test failed when a check ignored changes of its keys; `UnreportedChangeTest` has those cases.
