@@ -16,3 +16,21 @@ A reader returned to one cursor while the streams were about 30 s behind, and sp
 The rate stays a condition, because four cursors that just keep up must not return to one. `SplitPolicyTest.staysSplitWhileSlowedSourceHasBacklog` has the case. On MongoDB 7.0, with
 four updates of 500,000 documents in 20 s, both readers split once and rejoined once, 20 and 34 s after the updates had ended. That is one run, at a load average of 66 on 32 cores, and no
 comparison of latencies: confirmations still took 11 s at the median, equally in the rule set that does not read the collection.
+
+## Unchanged rows were sent again
+
+Every write became a PUT of each of the document's rows, also if it changed only a field that no rule reads. A write whose ordered index record equals the previous one now has no operation and no index change.
+It still counts as a change, and a repeated insert still reveals a truncation.
+
+The comparison needs the previous record, which `LocationCache` exists not to read.
+
+| Option | Result |
+|---|---|
+| Read the index for every update | Not built. It gives up the [cache's gain](replication-throughput.md) |
+| A second word in each slot | Not built. It halves the documents that fit |
+| Four of the slot's bits hash the content | Chosen. A different hash proves a change. One in 16 changing updates reads the index, and the hash of the locations has 52 bits instead of 56 |
+
+Operations stay a function of the source's order, whatever the cache holds. A write that is applied twice in a row now leaves no trace in them, so the simulation's `ChangeCountChecker` compares the number of applied changes with the
+source's writes, and finds that planted defect.
+
+The cost of the extra reads for the main workload was not measured.

@@ -37,6 +37,7 @@ Only the chosen option was built. The others were rejected from reading the code
 - **An import can drop everything first.** A collection whose turn had not come was scanned as empty after 3 s. It now waits for as long as another dropped collection is being loaded.
 - **A retried reload was miscounted.** A poll that showed a second drop discarded the retry's first inserts, and a first attempt between two polls counted twice, so the tester's client fell to 430 of 1,000 rows.
   Only inserts that certainly preceded the drop are discarded now, and no count ends the wait while keys still return.
+- **An ended wait outlasted its checkpoint** if a change of rules began the next snapshot. The limits now start anew with the entry that ends a snapshot.
 - **The estimate misled the test for a rename.** On DocumentDB a new identity with more documents than insert events is a rename. With a margin of only a factor of 2, one insert and an estimate of 5 made
   33 of 126 simulated runs scan too early. Once there is an insert, the estimate must now exceed that by 1,000.
 - **The random simulation lost a known bug.** Its streams spent 3 s in a snapshot after each drop, so 400 seeds no longer reached the race of [a rename after `$out`](bug-rename-after-out.md). Most seeds therefore run without the wait.
@@ -51,5 +52,6 @@ Only the chosen option was built. The others were rejected from reading the code
 
 **Cost.** A plain drop is replicated 3 s later, and the stream confirms nothing during a load. Each insert costs one more hash lookup. A waiting stream requests four barriers a second.
 
-**What remains.** A load that pauses for 3 s, a reload by `deleteMany`, and a drop while no stream exists yet are published as they are. An application that was idle before a plain drop and
+**What remains.** A stream that lost its position during the drop waits only if a replicated key returns within 3 s. Trusting the rate there would hold every stream after a planned move of the source, when the
+application has been idle and all identities differ. A load that pauses for 3 s, a reload by `deleteMany`, and a drop while no stream exists yet are published as they are. An application that was idle before a plain drop and
 then inserts over 8 documents a second holds the stream until it has refilled the collection twice, or until an operator or the time limit ends the wait.

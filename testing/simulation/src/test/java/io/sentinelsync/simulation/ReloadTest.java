@@ -8,6 +8,7 @@ import io.sentinelsync.source.GrowthMeter;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A collection is dropped and perhaps loaded again, on a source that reports drops and on one that does not. */
 @ParameterizedClass(name = "seed={0}, reportsDrops={1}")
@@ -309,6 +311,40 @@ class ReloadTest extends ScenarioTestBase {
         settleStream();
         dropCollection(ORDERS);
         simulation.runUntil(() -> findWait() != null);
+    }
+
+    @Test
+    void waitsDuringChangeOfRulesAlthoughAnEarlierWaitWasEnded() {
+        putDocuments("parts", 0, 1);
+        settleStream();
+        dropCollection("parts");
+        simulation.runUntil(() -> findWait() != null);
+        stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos());
+        settleStream();
+
+        simulation.chunkDelay = Duration.ofSeconds(1);
+        stream.changeRules(ModelSource.ALL_COLLECTIONS, Map.of(ORDERS, FIRST_OWNER));
+        simulation.runUntil(() -> !stream.getScanPlan().ranges().isEmpty());
+        dropCollection(ORDERS);
+
+        assertThat(loop.runUntil(() -> findWait() != null, MAX_DROP_DELAY)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A stream that missed the drop needs a restored key; see journal/reload-wait.md",
+            withExceptions = AssertionError.class)
+    void waitsForLoadOfUnselectedDocumentsAfterLosingPosition() {
+        source.rangeDocumentCount = 5000;
+        stream.getLeader().crashLeader();
+        dropCollection(ORDERS);
+        insertRepeatedly(UNSELECTED_OWNER);
+        source.invalidateTokens();
+
+        stream.electLeader();
+        loop.runFor(Duration.ofSeconds(20));
+
+        assertThat(countRemovals()).isZero();
     }
 
     @Test

@@ -98,13 +98,6 @@ final class ReloadWait {
 
     /** Reports collections, with their recorded {@code identities}, that a drop can have changed. Call it before their snapshot begins. */
     void postponeScans(Map<String, String> identities) {
-        if (sequencer.getState() == StreamState.STREAMING) {
-            dropCounts.clear();
-            waitNanos = 0;
-            idleNanos = 0;
-            isEnded = false;
-            isLoadReported = false;
-        }
         isChanged = true;
         identities.forEach((collection, identity) -> {
             long restoredCount = collection.equals(restoredCollection) ? 1 : 0;
@@ -265,6 +258,15 @@ final class ReloadWait {
 
     /** Adds the state to the next entry. Below feature level 6, a new leader scans the postponed collections at once. */
     void logState() {
+        if (sequencer.getState() == StreamState.STREAMING && (isEnded || !dropCounts.isEmpty())) {
+            // This entry ends the snapshot, so the limits apply anew.
+            dropCounts.clear();
+            waitNanos = 0;
+            idleNanos = 0;
+            isEnded = false;
+            isLoadReported = false;
+            isChanged = true;
+        }
         if (isChanged && effects.hasFeatureLevel6()) {
             isChanged = false;
             var state = new ReloadState(
