@@ -186,7 +186,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         Checkpoint initial = confirmEdit();
         sources.restartNodes(listNodes(), server.getUri(), "empty");
         listNodes().forEach(node -> sources.waitForRefusal(node, "/empty"));
-        checkRowsKept(initial, "SOURCE_MISMATCH");
+        checkRowsKeptWithoutSentinel(initial, "SOURCE_MISMATCH");
         assertThat(server.getClient().getDatabase("empty").listCollectionNames())
                 .isEmpty();
 
@@ -197,7 +197,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         sources.restartNodes(listNodes(), server.getUri(), "renamed");
         String command = "cluster move-source --to %s/renamed".formatted(server.getAddress());
         listNodes().forEach(node -> sources.waitForRefusal(node, command));
-        checkRowsKept(initial, "SOURCE_MISMATCH");
+        checkRowsKeptWithoutSentinel(initial, "SOURCE_MISMATCH");
 
         assertThat(runOnCluster(command)).contains("now replicates source=%s/renamed".formatted(server.getAddress()));
 
@@ -222,7 +222,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         writeNote("written-after-drop", "content");
         startNodes(listNodes());
 
-        checkRowsKept(initial, "SOURCE_EMPTY");
+        checkRowsKeptWithoutSentinel(initial, "SOURCE_EMPTY");
         await().atMost(TIMEOUT)
                 .until(() -> !cluster.getAdmin()
                         .getStatus()
@@ -232,7 +232,7 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         assertThatThrownBy(() -> cluster.getAdmin()
                         .sendRequest("POST", "/admin/source/confirm-resnapshot", Map.of("database", DATABASE)))
                 .hasMessageContaining("not database=app");
-        JsonNode stream = checkRowsKept(initial, "SOURCE_EMPTY");
+        JsonNode stream = checkRowsKeptWithoutSentinel(initial, "SOURCE_EMPTY");
         String command = "cluster confirm-resnapshot --database renamed";
         assertThat(stream.path("reason").asText()).contains(command);
 
@@ -269,6 +269,27 @@ class DatabaseIdentityIT extends FaultClusterFixture {
                 waitForStream(status -> status.path("reasonCode").asText().equals(expectedCode));
         try (RecordingClient newClient = connectClient()) {
             assertThat(newClient.waitForCheckpoint(expected.id()).rows()).isEqualTo(expected.rows());
+        }
+        assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(expected.rows());
+        return stream;
+    }
+
+    /**
+     * Like {@link #checkRowsKept}, after a restart of all nodes that found no sentinel of their own. Their disks could be backups
+     * with revoked rules, so a new client gets nothing (I12).
+     */
+    private JsonNode checkRowsKeptWithoutSentinel(Checkpoint expected, String expectedCode) throws IOException {
+        JsonNode stream =
+                waitForStream(status -> status.path("reasonCode").asText().equals(expectedCode));
+        try (RecordingClient newClient = connectClient()) {
+            listNodes()
+                    .forEach(node -> await().atMost(TIMEOUT)
+                            .ignoreExceptions()
+                            .until(() -> requestCheckpoint(RULE_SET, USER_ID)
+                                    .join()
+                                    .body()
+                                    .contains("METADATA_UNVERIFIED")));
+            assertThat(newClient.getCheckpoints()).isEmpty();
         }
         assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(expected.rows());
         return stream;
