@@ -5,6 +5,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.RowCountEstimator;
+import io.sentinelsync.rpc.RetryPolicy;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.OutputTable;
 import java.time.Duration;
@@ -18,6 +19,10 @@ import java.util.stream.Collectors;
 public final class ReplicatorClient {
     private static final Duration RESNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ROW_COUNT_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Two members on an overloaded machine have been without a leader for 5 s. */
+    private static final RetryPolicy LEADER_SEARCH =
+            new RetryPolicy(RESNAPSHOT_TIMEOUT, Duration.ofMillis(200), RESNAPSHOT_TIMEOUT);
 
     private final ClusterClient cluster;
 
@@ -54,13 +59,12 @@ public final class ReplicatorClient {
      * STREAM_UNAVAILABLE or STREAM_RETIRED.
      */
     public CompletableFuture<Void> requestResnapshot(StreamId streamId) {
-        return callLeader(streamId, ReplicatorRpc.REQUEST_RESNAPSHOT, RESNAPSHOT_TIMEOUT)
-                .thenAccept(unused -> {});
+        return sendCommand(streamId, ReplicatorRpc.REQUEST_RESNAPSHOT).thenAccept(unused -> {});
     }
 
     /** Ends the stream's wait for the reload of dropped collections, and returns whether it was waiting. Fails like {@link #requestResnapshot}. */
     public CompletableFuture<Boolean> endReloadWait(StreamId streamId) {
-        return callLeader(streamId, ReplicatorRpc.END_RELOAD_WAIT, RESNAPSHOT_TIMEOUT);
+        return sendCommand(streamId, ReplicatorRpc.END_RELOAD_WAIT);
     }
 
     /** Returns how many documents have a row in each table; see {@link RowCountEstimator}. Needs feature level 2. */
@@ -70,14 +74,24 @@ public final class ReplicatorClient {
                         .collect(Collectors.toMap(ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count)));
     }
 
+    /** Waits for an election, but sends the command only once, because a repeated one would restart the snapshot. */
+    private <R> CompletableFuture<R> sendCommand(StreamId streamId, RpcMethod<StreamId, R> method) {
+        return LEADER_SEARCH
+                .retryCall(unused -> findLeader(streamId), () -> false)
+                .thenCompose(leader -> cluster.rpc().call(leader.address(), method, streamId, RESNAPSHOT_TIMEOUT));
+    }
+
     private <R> CompletableFuture<R> callLeader(StreamId streamId, RpcMethod<StreamId, R> method, Duration timeout) {
-        return getStatus(streamId).thenCompose(status -> {
-            Member leader = ReplicatorRpc.listMembers(cluster, streamId).stream()
-                    .filter(member -> member.id().equals(status.leader()))
-                    .findFirst()
-                    .orElseThrow(() -> StatusReporter.createNoLeaderError(streamId));
-            return cluster.rpc().call(leader.address(), method, streamId, timeout);
-        });
+        return findLeader(streamId)
+                .thenCompose(leader -> cluster.rpc().call(leader.address(), method, streamId, timeout));
+    }
+
+    private CompletableFuture<Member> findLeader(StreamId streamId) {
+        return getStatus(streamId)
+                .thenApply(status -> ReplicatorRpc.listMembers(cluster, streamId).stream()
+                        .filter(member -> member.id().equals(status.leader()))
+                        .findFirst()
+                        .orElseThrow(() -> StatusReporter.createNoLeaderError(streamId)));
     }
 
     private static boolean isFromLeader(StreamStatus status) {

@@ -251,6 +251,21 @@ class ReplicatorServiceIT {
     }
 
     @Test
+    void acceptsResnapshotRequestThatPrecedesElection() {
+        startStream(Long.MAX_VALUE);
+        waitForState(StreamState.STREAMING);
+        nodes.values().forEach(ReplicatorNode::close);
+        cluster.stopNodes(0, 1, 2);
+        cluster.startNodes(0, 1, 2);
+
+        CompletableFuture<Void> request = createClient().requestResnapshot(STREAM_ID);
+        startStream(Long.MAX_VALUE);
+
+        request.join();
+        assertThat(waitForState(StreamState.STREAMING).resnapshotCount()).isEqualTo(1);
+    }
+
+    @Test
     void sealsStreamWhoseLoggedRulesTheMetadataHasLost() {
         startStream(Long.MAX_VALUE);
         waitForState(StreamState.STREAMING);
