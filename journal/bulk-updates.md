@@ -33,4 +33,4 @@ The comparison needs the previous record, which `LocationCache` exists not to re
 Operations stay a function of the source's order, whatever the cache holds. A write that is applied twice in a row now leaves no trace in them, so the simulation's `ChangeCountChecker` compares the number of applied changes with the
 source's writes, and finds that planted defect.
 
-The cost of the extra reads for the main workload was not measured.
+On MongoDB with one node, an `updateMany` of 20,000 documents logged 0 operations for an unselected field, and 20,000 for a selected one. The cost of the extra reads for the main workload was not measured.
