@@ -2,8 +2,8 @@ package io.sentinelsync.server;
 
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.sentinel.identity.ForeignOwnerRecord;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
-import io.sentinelsync.sentinel.service.ForeignOwnerRecord;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
 import io.sentinelsync.source.SentinelStore;

@@ -8,7 +8,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.sentinel.service.DataLossCheck;
+import io.sentinelsync.sentinel.loss.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;

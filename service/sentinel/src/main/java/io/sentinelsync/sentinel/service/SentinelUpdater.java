@@ -18,6 +18,8 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelGenerations;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.identity.CounterClock;
+import io.sentinelsync.sentinel.identity.OwnershipGuard;
 import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.Step;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.UpdateEpoch;

@@ -1,2 +1,2 @@
-/** Runs the sentinel protocol on a node: threads, RPC, metadata and the source. */
+/** Writes the sentinel's bumps and repairs on a node, and routes stamps to the writer. */
 package io.sentinelsync.sentinel.service;

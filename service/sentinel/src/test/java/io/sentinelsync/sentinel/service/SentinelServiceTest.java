@@ -25,6 +25,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.identity.RebuildDetector;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.CollectionFilter;

@@ -18,6 +18,8 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.sentinel.identity.DatabaseCheck;
+import io.sentinelsync.sentinel.identity.OwnershipGuard;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;

@@ -12,6 +12,8 @@ import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.identity.SourceCommands;
+import io.sentinelsync.sentinel.identity.SourceViews;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;

@@ -22,6 +22,8 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.identity.OwnershipGuard;
+import io.sentinelsync.sentinel.identity.SourceTakeover;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.RawBson;
 import java.time.Duration;

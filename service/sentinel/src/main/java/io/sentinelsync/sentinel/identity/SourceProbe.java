@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the sentinel periodically, so that a node knows the state of its source even if none of its roles uses it. */
-final class SourceProbe implements AutoCloseable {
+public final class SourceProbe implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SourceProbe.class);
 
     /** How long a start waits for the verification of an address that is not recorded. */
@@ -56,7 +56,7 @@ final class SourceProbe implements AutoCloseable {
     /** Confined to the executor. */
     private boolean isMismatchReported;
 
-    SourceProbe(
+    public SourceProbe(
             Metadata metadata,
             EventLog events,
             OwnershipGuard guard,
@@ -72,14 +72,14 @@ final class SourceProbe implements AutoCloseable {
     }
 
     /** Blocks until the node's address is decided, so that a correctly configured node does not start as a refused one. */
-    void start() {
+    public void start() {
         completeStartupIfDecided();
         executor.execute(this::runProbe);
         startup.completeOnTimeout(false, START_TIMEOUT.toMillis(), MILLISECONDS).join();
     }
 
     /** Verifies an address that is not recorded. A new cluster's election can replace a founder's address after its start. Blocks. */
-    void awaitDecision() {
+    public void awaitDecision() {
         Stopwatch elapsed = Stopwatch.createStarted();
         while (database.isUndecided() && elapsed.elapsed().compareTo(START_TIMEOUT) < 0) {
             sentinel.requestBarrier(PROBE_ID, nonce);
@@ -89,7 +89,7 @@ final class SourceProbe implements AutoCloseable {
     }
 
     /** Repeats an undecided verification before the next probe. Does not block. */
-    void requestVerification() {
+    public void requestVerification() {
         if (!isVerificationQueued.getAndSet(true)) {
             executor.execute(() -> {
                 refreshVerification();

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Starts an epoch if the source was rebuilt with an exact copy of the sentinel. Such a source can take the earlier resume tokens
  * for future positions and deliver nothing, but the sentinel's collection has another UUID. Not thread-safe.
  */
-final class RebuildDetector {
+public final class RebuildDetector {
     /** The collection that held the sentinel of {@code epoch}. */
-    record CollectionRecord(long epoch, String uuid) {
-        static final MetadataKey<CollectionRecord> KEY =
+    public record CollectionRecord(long epoch, String uuid) {
+        public static final MetadataKey<CollectionRecord> KEY =
                 new MetadataKey<>("sentinel-collection", CollectionRecord.class);
 
         static Optional<CollectionRecord> findForEpoch(MetadataView metadataView, long epoch) {
@@ -31,7 +31,7 @@ final class RebuildDetector {
     private long observedGeneration;
     private @Nullable CollectionRecord observed;
 
-    RebuildDetector(SentinelStore store, Metadata metadata, SentinelClient sentinel) {
+    public RebuildDetector(SentinelStore store, Metadata metadata, SentinelClient sentinel) {
         this.store = store;
         this.metadata = metadata;
         this.sentinel = sentinel;

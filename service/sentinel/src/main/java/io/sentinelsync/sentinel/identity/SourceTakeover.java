@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -26,12 +26,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.bson.BsonDocument;
 
 /** Makes this cluster the owner of its source, in an epoch above every counter that any cluster has issued. Blocks. */
-final class SourceTakeover {
+public final class SourceTakeover {
     /**
      * A running owner writes a keepalive barrier every second by default. The interval also exceeds the lead that a
      * stopped cluster's counter can have over the {@link ClockCounter}.
      */
-    static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(3);
+    public static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(3);
 
     private final SentinelStore store;
     private final Metadata metadata;
@@ -40,7 +40,7 @@ final class SourceTakeover {
     private final InstantSource clock;
     private final Runnable waitForOwner;
 
-    SourceTakeover(SentinelStore store, Metadata metadata, EventLog eventLog, OwnershipGuard guard) {
+    public SourceTakeover(SentinelStore store, Metadata metadata, EventLog eventLog, OwnershipGuard guard) {
         this(
                 store,
                 metadata,
@@ -51,7 +51,7 @@ final class SourceTakeover {
     }
 
     /** {@code waitForOwner} returns after {@link #OBSERVATION_INTERVAL} on {@code clock}. */
-    SourceTakeover(
+    public SourceTakeover(
             SentinelStore store,
             Metadata metadata,
             EventLog eventLog,
@@ -66,8 +66,8 @@ final class SourceTakeover {
         this.waitForOwner = waitForOwner;
     }
 
-    /** See {@link SentinelService#takeOverSource}. */
-    SentinelEpoch takeOverSource(SentinelEpoch exported, boolean isForced) {
+    /** See {@code SentinelService.takeOverSource}. */
+    public SentinelEpoch takeOverSource(SentinelEpoch exported, boolean isForced) {
         Bytes initial = store.readSentinel();
         waitForOwner.run();
         Bytes observed = guard.readSentinel();

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -34,13 +34,13 @@ import org.jspecify.annotations.Nullable;
  * and they search for it. A recorded address is no such proof, because a stale DNS entry or proxy can lead to a copy that
  * has a valid sentinel. Thread-safe.
  */
-final class ConnectionVerifier {
-    record Marker(String id, long nonce) {}
+public final class ConnectionVerifier {
+    public record Marker(String id, long nonce) {}
 
     /** {@code generation} is one in which this node's connection has led to the database that received the marker. */
     private record WrittenMarker(Marker marker, long generation) {}
 
-    static final RpcMethod<Marker, Vote> VOTE_ON_MARKER = new RpcMethod<>(
+    public static final RpcMethod<Marker, Vote> VOTE_ON_MARKER = new RpcMethod<>(
             "sentinel.voteOnMarker", TrafficClass.CONTROL, Codec.ofJson(Marker.class), Codec.ofJson(Vote.class));
 
     private static final long UNVERIFIED = -1;
@@ -72,24 +72,24 @@ final class ConnectionVerifier {
     @GuardedBy("this")
     private Duration retryDelay = RETRY_BACKOFF.initial();
 
-    ConnectionVerifier(ClusterClient cluster, SentinelStore store, Executor blockingPool) {
+    public ConnectionVerifier(ClusterClient cluster, SentinelStore store, Executor blockingPool) {
         this.cluster = cluster;
         this.store = store;
         this.blockingPool = blockingPool;
     }
 
-    boolean needsVerification() {
+    public boolean needsVerification() {
         return !isVerified();
     }
 
     /** Returns whether an attempt to verify the current connection has ended without a decision. */
-    boolean isUndecided() {
+    public boolean isUndecided() {
         return failedGeneration == store.getConnectionGeneration()
                 && contradictingPeers.isEmpty()
                 && needsVerification();
     }
 
-    boolean isRetryDue() {
+    public boolean isRetryDue() {
         return isUndecided() && System.nanoTime() - retryAtNanos >= 0;
     }
 
@@ -143,7 +143,7 @@ final class ConnectionVerifier {
     }
 
     /** Blocks. {@code checkWriteAllowed} throws if this node must not write to its source, and so withholds a negative vote. */
-    Vote voteOnMarker(Marker marker, Runnable checkWriteAllowed) {
+    public Vote voteOnMarker(Marker marker, Runnable checkWriteAllowed) {
         if (hasMarker(marker)) {
             return new Vote(true, isVerified());
         }

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.loss;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -36,14 +36,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * script's drops, when most documents still exist, so one collection that has disappeared since the first check fails it too.
  * Thread-safe.
  */
-final class DataLossGuard {
+public final class DataLossGuard {
     /** What each stream had replicated before the repair, by stream ID, until it has published its re-snapshot. */
-    record Baseline(
+    public record Baseline(
             Map<String, Long> documentCounts,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<String>> collections) {
-        static final MetadataKey<Baseline> KEY = new MetadataKey<>("resnapshot-baseline", Baseline.class);
+        public static final MetadataKey<Baseline> KEY = new MetadataKey<>("resnapshot-baseline", Baseline.class);
 
-        Baseline {
+        public Baseline {
             documentCounts = ImmutableSortedMap.copyOf(documentCounts);
             collections = ImmutableSortedMap.copyOf(Maps.filterKeys(collections, documentCounts::containsKey));
         }
@@ -86,7 +86,8 @@ final class DataLossGuard {
     /** The last epoch for which this node has completed {@link #prepareRepair}. */
     private volatile long preparedEpoch;
 
-    DataLossGuard(Metadata metadata, EventLog eventLog, SourceAddress address, DataLossCheck check, Ticker ticker) {
+    public DataLossGuard(
+            Metadata metadata, EventLog eventLog, SourceAddress address, DataLossCheck check, Ticker ticker) {
         this.ticker = ticker;
         this.metadata = metadata;
         this.eventLog = eventLog;
@@ -94,7 +95,7 @@ final class DataLossGuard {
         this.check = check;
     }
 
-    Optional<ServiceException> findHold() {
+    public Optional<ServiceException> findHold() {
         return Optional.ofNullable(SourceRecord.readFrom(metadata.getView()).holdReason())
                 .map(this::createHoldError);
     }
@@ -104,7 +105,7 @@ final class DataLossGuard {
      *
      * @param latest a view whose epoch is not installed
      */
-    void prepareRepair(MetadataView latest) {
+    public void prepareRepair(MetadataView latest) {
         long epoch = SentinelEpoch.readFrom(latest).epoch();
         if (epoch <= 1
                 || epoch == preparedEpoch
@@ -126,17 +127,17 @@ final class DataLossGuard {
     }
 
     /** Returns whether {@code streamId} must not change its index by a scan before {@link #updateBaseline}. */
-    boolean isBaselinePending(StreamId streamId) {
+    public boolean isBaselinePending(StreamId streamId) {
         return Baseline.readFrom(metadata.getView()).getCount(streamId) == UNKNOWN_COUNT;
     }
 
     /** Returns whether {@link #updateBaseline} has anything to do. */
-    boolean needsBaselineUpdate(StreamId streamId, long checkpointId) {
+    public boolean needsBaselineUpdate(StreamId streamId, long checkpointId) {
         return isBaselinePending(streamId) || isBaselineObsolete(metadata.getView(), streamId, checkpointId);
     }
 
     /** Makes the first check of a stream that missed it, or removes the baseline once {@code checkpointId} is above the fence. Blocks. */
-    void updateBaseline(StreamId streamId, long checkpointId) {
+    public void updateBaseline(StreamId streamId, long checkpointId) {
         MetadataView latest = metadata.readLatest().join();
         boolean isPending = Baseline.readFrom(latest).getCount(streamId) == UNKNOWN_COUNT;
         long count = isPending ? check.countReplicatedDocuments(streamId) : UNKNOWN_COUNT;
@@ -157,7 +158,7 @@ final class DataLossGuard {
      * Throws if {@code streamId} must not publish its re-snapshot now. Otherwise returns how many further documents the
      * stream may lose before it needs another check. Blocks.
      */
-    long checkStream(StreamId streamId) {
+    public long checkStream(StreamId streamId) {
         MetadataView latest = metadata.readLatest().join();
         Baseline baseline = Baseline.readFrom(latest);
         long replicatedCount = baseline.getCount(streamId);

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether this node's source is the database that its cluster replicates. Thread-safe. */
-interface DatabaseCheck {
+public interface DatabaseCheck {
     /** Returns why this node must not use its source. Does not block. */
     default Optional<ServiceException> findRefusal() {
         return Optional.empty();

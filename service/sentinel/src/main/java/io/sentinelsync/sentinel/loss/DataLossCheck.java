@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.loss;
 
 import io.sentinelsync.core.StreamId;
 import java.util.List;

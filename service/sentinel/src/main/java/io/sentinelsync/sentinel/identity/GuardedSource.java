@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.source.ChangeCursor;
@@ -11,16 +11,16 @@ import java.util.function.BooleanSupplier;
  * is already open. While its connection is not verified, all but the reader's calls fail.
  * It is a dynamic proxy so that a new method of {@link Source} cannot omit the check.
  */
-final class GuardedSource {
+public final class GuardedSource {
     private final OwnershipGuard guard;
     private final BooleanSupplier isUsable;
 
-    GuardedSource(OwnershipGuard guard, BooleanSupplier isUsable) {
+    public GuardedSource(OwnershipGuard guard, BooleanSupplier isUsable) {
         this.guard = guard;
         this.isUsable = isUsable;
     }
 
-    Source createProxy(Source source) {
+    public Source createProxy(Source source) {
         return createProxy(Source.class, source, guard::checkAccess);
     }
 

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -25,7 +25,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link SourceView}s between the nodes. Thread-safe. */
-final class SourceViews {
+public final class SourceViews {
     /** The marker of a node whose address is not recorded. Other nodes look for it by this ID. */
     static final String ADDRESS_MARKER_ID = "marker";
 
@@ -42,7 +42,7 @@ final class SourceViews {
     private final ClusterClient cluster;
     private final SourceAddress address;
 
-    SourceViews(ClusterClient cluster, SentinelStore store, SourceAddress address, Executor blockingPool) {
+    public SourceViews(ClusterClient cluster, SentinelStore store, SourceAddress address, Executor blockingPool) {
         this.cluster = cluster;
         this.address = address;
         cluster.rpc()

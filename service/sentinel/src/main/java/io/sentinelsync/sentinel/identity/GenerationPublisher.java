@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -32,7 +32,7 @@ import java.util.function.Supplier;
  * Carries the metadata's {@link Generations} to the sentinel, and a node's verification of them to its peers. A gateway needs
  * no route to the source, and a node that restarts during an outage of the source must be able to serve. Thread-safe.
  */
-final class GenerationPublisher {
+public final class GenerationPublisher {
     private static final int FORMAT_VERSION = 1;
 
     /** Returns the generations that the node has verified, and fails if it has not. Needs feature level 6. */
@@ -76,7 +76,7 @@ final class GenerationPublisher {
     private int peerIndex;
 
     /** {@code localWriter} completes when this node has written a bump that started after the call. */
-    GenerationPublisher(
+    public GenerationPublisher(
             ClusterClient cluster,
             GenerationGuard guard,
             SentinelClient sentinel,
@@ -106,7 +106,7 @@ final class GenerationPublisher {
     }
 
     /** Asks one peer for its verification or, on the coordinator, counts the changes that no command awaits. Does not block. */
-    void onTimer() {
+    public void onTimer() {
         MetadataView metadata = cluster.metadata().getView();
         if (!runningStep.isDone() || !metadata.isEnabled(FeatureLevel.LEVEL_6)) {
             return;
@@ -120,7 +120,7 @@ final class GenerationPublisher {
     }
 
     /** Returns once a bump has carried every committed change, or else returns a warning. Blocks. */
-    Optional<String> awaitGenerationBump() {
+    public Optional<String> awaitGenerationBump() {
         if (!cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_6)) {
             return Optional.empty();
         }

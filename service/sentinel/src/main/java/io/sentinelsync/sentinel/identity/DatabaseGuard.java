@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -15,6 +15,7 @@ import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.loss.DataLossGuard;
 import io.sentinelsync.sentinel.protocol.SourceElection;
 import io.sentinelsync.source.SentinelStore;
 import java.util.List;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * marker. The sentinel of a copy never advances, and a marker in a mirror never reaches the original. At a recorded
  * address, the {@link ConnectionVerifier} checks each connection. Thread-safe.
  */
-final class DatabaseGuard implements DatabaseCheck {
+public final class DatabaseGuard implements DatabaseCheck {
     private final ClusterClient cluster;
     private final Metadata metadata;
     private final SentinelStore store;
@@ -48,7 +49,7 @@ final class DatabaseGuard implements DatabaseCheck {
     /** The peers that read the cluster's sentinel while this node finds none. */
     private volatile List<NodeId> contradictingPeers = List.of();
 
-    DatabaseGuard(
+    public DatabaseGuard(
             ClusterClient cluster,
             SentinelStore store,
             SourceAddress address,
@@ -70,7 +71,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     /** Returns the refusal if this node's configuration or network is its cause. */
-    Optional<ServiceException> findMismatch() {
+    public Optional<ServiceException> findMismatch() {
         return findMismatchByReads().or(this::findMismatchByMarker);
     }
 
@@ -95,7 +96,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     /** Returns whether this node is configured for a database that is neither the cluster's nor a copy of it. Blocks. */
-    boolean isUnrelatedDatabase() {
+    public boolean isUnrelatedDatabase() {
         return !hasRecordedAddress() && views.findOwnId(store.readSentinel()) == null;
     }
 
@@ -120,7 +121,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     /** Returns the part of {@link #findMismatch} that also forbids the write of a marker. */
-    Optional<ServiceException> findMismatchByReads() {
+    public Optional<ServiceException> findMismatchByReads() {
         SourceRecord record = getRecord();
         if (!record.hasAddress(address)) {
             String cause = record.addresses().isEmpty()
@@ -143,7 +144,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     /** Returns whether the address is not recorded, but could become so once other nodes start or write the sentinel. */
-    boolean isUndecided() {
+    public boolean isUndecided() {
         SourceRecord record = getRecord();
         return !record.hasAddress(address) && record.allowsName(address);
     }
@@ -163,7 +164,7 @@ final class DatabaseGuard implements DatabaseCheck {
     }
 
     /** Makes this node's address the only recorded one, unless the cluster has ever had an epoch. Blocks. */
-    void claimNewCluster() {
+    public void claimNewCluster() {
         metadata.update((metadataView, changes) -> {
                     if (isNewCluster(metadataView)
                             && !SourceRecord.readFrom(metadataView).hasAddress(address)) {

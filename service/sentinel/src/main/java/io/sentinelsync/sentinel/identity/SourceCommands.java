@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -14,6 +14,7 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.loss.DataLossGuard;
 import io.sentinelsync.sentinel.protocol.SourceView;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ public final class SourceCommands {
     private final EventLog events;
     private final SourceViews views;
 
-    SourceCommands(Metadata metadata, EventLog events, SourceViews views) {
+    public SourceCommands(Metadata metadata, EventLog events, SourceViews views) {
         this.metadata = metadata;
         this.events = events;
         this.views = views;

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.EventLog;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * is <i>verified</i> once this node, or a peer, has found an intact sentinel that records no change which the metadata
  * lacks, or has stored the holds for such a change. It stays verified until its generations decrease. Thread-safe.
  */
-final class GenerationGuard {
+public final class GenerationGuard {
     private final Metadata metadata;
     private final EventLog eventLog;
     private final AtomicBoolean isComparingProgress = new AtomicBoolean();
@@ -57,14 +57,14 @@ final class GenerationGuard {
     }
 
     /** Returns the generations of this node's copy of the metadata, if it is verified. */
-    synchronized Optional<AllGenerations> findVerifiedGenerations() {
+    public synchronized Optional<AllGenerations> findVerifiedGenerations() {
         AllGenerations current = AllGenerations.readFrom(metadata.getView());
         // A gateway can keep running while the nodes that hold the metadata are restored.
         verifiedGenerations = verifiedGenerations != null && current.isAtLeast(verifiedGenerations) ? current : null;
         return findRefusal().isPresent() ? Optional.empty() : Optional.ofNullable(verifiedGenerations);
     }
 
-    boolean isVerified() {
+    public boolean isVerified() {
         return findVerifiedGenerations().isPresent();
     }
 
@@ -89,7 +89,7 @@ final class GenerationGuard {
     }
 
     /** See {@link io.sentinelsync.sentinel.SentinelClient#findClientRefusal}. */
-    Optional<ServiceException> findClientRefusal(String ruleSet) {
+    public Optional<ServiceException> findClientRefusal(String ruleSet) {
         return metadata.getView() == servingView ? Optional.empty() : computeClientRefusal(ruleSet);
     }
 
@@ -147,12 +147,12 @@ final class GenerationGuard {
     }
 
     /** Verifies the metadata if it has reached the generations that a peer has verified. */
-    CompletableFuture<?> acceptPeerVerification(AllGenerations peerGenerations) {
+    public CompletableFuture<?> acceptPeerVerification(AllGenerations peerGenerations) {
         return metadata.readLatest().thenAccept(latest -> acceptIfCurrent(latest, peerGenerations));
     }
 
     /** Increments the pending generations. Fails unless the metadata is verified. */
-    CompletableFuture<?> incrementPending() {
+    public CompletableFuture<?> incrementPending() {
         return metadata.update((latest, changes) -> {
             if (!isVerified()) {
                 throw createUnverifiedError();
@@ -167,7 +167,7 @@ final class GenerationGuard {
      * Stores what {@code observed} proves before the sentinel of {@code epoch} replaces it, and returns the generations for
      * that sentinel. The caller then checks {@link #findRefusal}. Blocks.
      */
-    Generations prepareRepair(@Nullable Bytes observed, SentinelEpoch epoch) {
+    public Generations prepareRepair(@Nullable Bytes observed, SentinelEpoch epoch) {
         Generations recorded = SentinelGenerations.readFrom(observed);
         MetadataView latest = compareWithLatest(recorded).join();
         if (!isVerified()) {

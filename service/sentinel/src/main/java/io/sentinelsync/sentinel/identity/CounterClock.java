@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.protocol.RepairPlanner;
@@ -13,16 +13,16 @@ import java.util.stream.Stream;
  * future can never return, so counters follow the lower one. Both methods return 0 if neither clock is within the years
  * 2020 to 2087. Thread-safe.
  */
-final class CounterClock {
+public final class CounterClock {
     private final InstantSource nodeClock;
     private final SentinelStore store;
 
-    CounterClock(InstantSource nodeClock, SentinelStore store) {
+    public CounterClock(InstantSource nodeClock, SentinelStore store) {
         this.nodeClock = nodeClock;
         this.store = store;
     }
 
-    long getLowerCounter() {
+    public long getLowerCounter() {
         return listCounters().min().orElse(0);
     }
 

@@ -1,4 +1,4 @@
-package io.sentinelsync.sentinel.service;
+package io.sentinelsync.sentinel.identity;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.EventLog;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Holds whether this node may use its source. The state is per node, so one node with a wrong source URI does not stop
  * its cluster. A {@link ForeignOwnerRecord} decides only while this node reads no sentinel that names an owner. Thread-safe.
  */
-final class OwnershipGuard {
+public final class OwnershipGuard {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipGuard.class);
 
     private final SentinelStore store;
@@ -47,11 +47,11 @@ final class OwnershipGuard {
     /** Whether this node has stored, or is storing, its current refusal. It does so once, because peers can remove the record. */
     private final AtomicBoolean isRefusalStored = new AtomicBoolean();
 
-    OwnershipGuard(SentinelStore store, Metadata metadata, EventLog eventLog, SentinelOwner owner) {
+    public OwnershipGuard(SentinelStore store, Metadata metadata, EventLog eventLog, SentinelOwner owner) {
         this(store, metadata, eventLog, owner, new DatabaseCheck() {});
     }
 
-    OwnershipGuard(
+    public OwnershipGuard(
             SentinelStore store,
             Metadata metadata,
             EventLog eventLog,
@@ -65,20 +65,20 @@ final class OwnershipGuard {
         generationGuard = new GenerationGuard(metadata, eventLog);
     }
 
-    SentinelOwner getOwner() {
+    public SentinelOwner getOwner() {
         return owner;
     }
 
-    GenerationGuard getGenerationGuard() {
+    public GenerationGuard getGenerationGuard() {
         return generationGuard;
     }
 
-    Optional<ServiceException> findRefusal() {
+    public Optional<ServiceException> findRefusal() {
         return findOwnerRefusal().or(databaseCheck::findRefusal);
     }
 
     /** Returns the refusal that a takeover ends: that of {@link #findForeignRefusal}, or of an outdated membership. */
-    Optional<ServiceException> findOwnerRefusal() {
+    public Optional<ServiceException> findOwnerRefusal() {
         return findForeignRefusal().or(generationGuard::findRefusal);
     }
 
@@ -91,22 +91,22 @@ final class OwnershipGuard {
     }
 
     /** Returns the failure of the last read of the sentinel, unless that read succeeded. */
-    Optional<ServiceException> findReadFailure() {
+    public Optional<ServiceException> findReadFailure() {
         return Optional.ofNullable(readFailure);
     }
 
     /** Returns whether this node has read the sentinel and found no reason to refuse the source. */
-    synchronized boolean isVerified() {
+    public synchronized boolean isVerified() {
         return hasReadSentinel && readFailure == null && findRefusal().isEmpty();
     }
 
     /** Returns whether the first read of the sentinel has neither succeeded nor failed. */
-    synchronized boolean isFirstReadPending() {
+    public synchronized boolean isFirstReadPending() {
         return !hasReadSentinel && readFailure == null;
     }
 
     /** Returns whether the last read found a sentinel that no release can have written. */
-    boolean hasReadMalformedSentinel() {
+    public boolean hasReadMalformedSentinel() {
         return hasReadMalformedSentinel;
     }
 
@@ -115,26 +115,26 @@ final class OwnershipGuard {
         refusal = null;
     }
 
-    void throwIfRefused() {
+    public void throwIfRefused() {
         findRefusal().ifPresent(OwnershipGuard::throwCopy);
     }
 
     /** See {@link DatabaseCheck#prepareRepair}. */
-    void prepareRepair(MetadataView latest) {
+    public void prepareRepair(MetadataView latest) {
         databaseCheck.prepareRepair(latest);
     }
 
-    boolean needsVerification() {
+    public boolean needsVerification() {
         return databaseCheck.needsVerification();
     }
 
     /** See {@link DatabaseCheck#repeatVerification}. No other cluster may own the source. */
-    void repeatVerification() {
+    public void repeatVerification() {
         databaseCheck.repeatVerification();
     }
 
     /** Throws unless this node may use the source now. Blocks only after a new connection to the source. */
-    void checkAccess() {
+    public void checkAccess() {
         throwIfRefused();
         if (databaseCheck.needsVerification()) {
             // The verification writes a marker, which must not reach the database of another cluster.
@@ -148,7 +148,7 @@ final class OwnershipGuard {
      * Like {@link #checkAccess}, but returns false instead of throwing if too few peers answer. The node may then only keep the
      * streams' positions from expiring: it may record events that it does not serve, and write its reader's barriers.
      */
-    boolean checkReaderAccess() {
+    public boolean checkReaderAccess() {
         if (!databaseCheck.isConnectionUndecided()) {
             try {
                 checkAccess();
@@ -169,7 +169,7 @@ final class OwnershipGuard {
     }
 
     /** Reads the sentinel and updates the refusal. A failed read changes nothing. Blocks. */
-    void refreshState() {
+    public void refreshState() {
         try {
             readSentinel();
         } catch (RuntimeException e) {
@@ -179,7 +179,7 @@ final class OwnershipGuard {
 
     /** Reads the sentinel, updates the refusal and returns what it has read. Blocks. */
     @Nullable
-    Bytes readSentinel() {
+    public Bytes readSentinel() {
         try {
             return readSentinel(false);
         } finally {
@@ -189,7 +189,7 @@ final class OwnershipGuard {
 
     /** Like {@link #readSentinel()}, with {@link SentinelStore#readLatestSentinel}. A refused node must not call it. */
     @Nullable
-    Bytes readLatestSentinel() {
+    public Bytes readLatestSentinel() {
         return readSentinel(true);
     }
 
