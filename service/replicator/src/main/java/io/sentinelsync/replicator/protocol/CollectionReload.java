@@ -86,6 +86,11 @@ final class CollectionReload {
         return phase;
     }
 
+    /** Returns whether the inserts have had the rate of a load, which a few restored keys do not show. */
+    boolean hasBeenLoading() {
+        return hasBeenLoading;
+    }
+
     String getIdentity() {
         return identity;
     }

@@ -247,7 +247,7 @@ final class ReloadWait {
         Verdict verdict = reload.addSample(sampleRequestNanos, nowNanos);
         if (verdict == Verdict.LOADING) {
             idleNanos = 0;
-            if (!isLoadReported) {
+            if (!isLoadReported && reload.hasBeenLoading()) {
                 isLoadReported = true;
                 effects.recordEvent(describeWait());
             }
