@@ -59,13 +59,21 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     /** The scan finds no difference, but the checkpoint of the request's first bump lacks the document. */
-    @Test
-    void answersAfterRenameIntoRulesIfUpdateOfEveryDocumentPrecedesScan() {
+    @ParameterizedTest
+    @ValueSource(strings = {"update", "updateOfIndexedKey", "out"})
+    void answersAfterRenameIntoRulesIfWriteOfEveryDocumentPrecedesScan(String write) {
         stream.getLeader().protocol.setScansPaused(true);
+        if (write.equals("updateOfIndexedKey")) {
+            putParts(0, 1);
+            simulation.moveCollectionSilently(PARTS, null);
+        }
         source.renameIntoRules(PARTS, FIRST_OWNER);
         stream.checker.exemptCollection(PARTS);
         long nonce = stream.requestCheckpoint();
         loop.runFor(Duration.ofSeconds(2));
+        if (write.equals("out")) {
+            simulation.truncateCollection(PARTS);
+        }
         putParts(0, 1);
         stream.getLeader().protocol.setScansPaused(false);
 

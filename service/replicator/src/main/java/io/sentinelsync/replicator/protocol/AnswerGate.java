@@ -123,11 +123,10 @@ final class AnswerGate {
         }
         boolean wasIndexed = sequencer.applyChange(document);
         referenceKey.observeChange(document, wasIndexed);
-        if (!document.isInsert()
-                && !wasIndexed
-                && (!catalog.hasIdentity(collection) || ranges.findRange(collection, indexKey) != null)) {
-            // A rename can have brought the document. After this event, the scan no longer finds that the index lacked
-            // it.
+        if (!catalog.hasIdentity(collection) || ranges.findRange(collection, indexKey) != null) {
+            // A rename can have brought another version of the document, which the scan no longer finds after this
+            // event.
+            // That holds for an insert too, which can be the result of a $out.
             sequencer.markCheckpointsIncomplete();
         }
         suspectedKeys.remove(collection, indexKey);

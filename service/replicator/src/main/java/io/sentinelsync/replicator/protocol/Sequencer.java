@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -54,6 +55,12 @@ final class Sequencer {
 
     /** The checkpoints through this ID can lack rows of the source, so they are no answers. */
     private long lastIncompleteId;
+
+    /**
+     * By the nonce of each discarded request, {@link #lastIncompleteId} at that time. A check and its scans have followed the request
+     * by then, so later marks do not apply to its repetition. Otherwise a series of new collections would stop all answers.
+     */
+    private final Map<Long, Long> incompleteIdsByNonce = new LinkedHashMap<>();
 
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
     private List<Operation> operations = new ArrayList<>();
@@ -211,10 +218,17 @@ final class Sequencer {
                 && (coveredRequests.element().checkpointId() <= lastId
                         || verifiedIds.contains(coveredRequests.element().checkpointId()))) {
             ObservedRequest request = coveredRequests.remove();
-            if (request.checkpointId() > lastIncompleteId) {
+            if (request.checkpointId() > incompleteIdsByNonce.getOrDefault(request.nonce(), lastIncompleteId)) {
+                incompleteIdsByNonce.remove(request.nonce());
                 answerListener.accept(request);
                 answeredRequests.add(request);
                 pendingBytes += 24;
+            } else {
+                incompleteIdsByNonce.putIfAbsent(request.nonce(), lastIncompleteId);
+                if (incompleteIdsByNonce.size() > MAX_UNANSWERED_REQUESTS) {
+                    incompleteIdsByNonce.remove(
+                            incompleteIdsByNonce.keySet().iterator().next());
+                }
             }
         }
         ObservedRequest oldest = coveredRequests.isEmpty() ? unansweredRequests.peek() : coveredRequests.peek();
