@@ -317,6 +317,7 @@ class GenerationGuardTest {
             successor.deployRules(stream.ruleSet(), hasSameRules ? stream.rulesText() : "narrower rules");
         }
         successor.recordChanges();
+        assertThat(successor.findRefusalCode("north")).isNull();
         Node restored = startFromBackup();
 
         restored.takeOverSource(() -> {});

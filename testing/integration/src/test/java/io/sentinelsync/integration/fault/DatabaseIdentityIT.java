@@ -18,6 +18,12 @@ import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.source.MongoServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +46,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 class DatabaseIdentityIT extends FaultClusterFixture {
     private static final int NOTE_COUNT = 200;
     private static final String DATABASE = "app";
+
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     private MongoServer server;
     private MongoServer otherServer;
@@ -281,16 +290,21 @@ class DatabaseIdentityIT extends FaultClusterFixture {
     private JsonNode checkRowsKeptWithoutSentinel(Checkpoint expected, String expectedCode) throws IOException {
         JsonNode stream =
                 waitForStream(status -> status.path("reasonCode").asText().equals(expectedCode));
-        try (RecordingClient newClient = connectClient()) {
-            listNodes()
-                    .forEach(node -> await().atMost(TIMEOUT)
-                            .ignoreExceptions()
-                            .until(() -> requestCheckpoint(RULE_SET, USER_ID)
-                                    .join()
-                                    .body()
-                                    .contains("METADATA_UNVERIFIED")));
-            assertThat(newClient.getCheckpoints()).isEmpty();
+        List<Integer> allIndexes = requestNodeIndexes;
+        for (int index : allIndexes) {
+            requestNodeIndexes = List.of(index);
+            HttpRequest request = createRequest(RULE_SET, USER_ID, "sync/stream")
+                    .POST(HttpRequest.BodyPublishers.ofString("{\"raw_data\":true}"))
+                    .build();
+            HttpResponse<InputStream> response = await().atMost(TIMEOUT)
+                    .ignoreException(ConnectException.class)
+                    .until(() -> httpClient.send(request, HttpResponse.BodyHandlers.ofInputStream()), any -> true);
+            try (InputStream body = response.body()) {
+                assertThat(response.statusCode()).as("nodeIndex=%d", index).isEqualTo(503);
+                assertThat(body).asString(StandardCharsets.UTF_8).contains("METADATA_UNVERIFIED");
+            }
         }
+        requestNodeIndexes = allIndexes;
         assertThat(Iterables.getLast(syncClient.getCheckpoints()).rows()).isEqualTo(expected.rows());
         return stream;
     }
