@@ -99,7 +99,8 @@ public final class GenerationGuard {
         // A view that is read after the verification includes its holds.
         MetadataView view = metadata.getView();
         if (!mayServe || refusal.isPresent()) {
-            return refusal.or(() -> Optional.of(createUnverifiedError()));
+            // The holds are stored before the verification ends, and status already names them.
+            return refusal.or(() -> findHoldRefusal(view, ruleSet)).or(() -> Optional.of(createUnverifiedError()));
         }
         if (AllGenerations.readFrom(view).equals(verifiedGenerations)
                 && view.list(RuleSetRecord.TABLE).stream()
@@ -107,6 +108,10 @@ public final class GenerationGuard {
                                 RulesHold.findActive(view, routing.name()).isEmpty())) {
             servingView = view;
         }
+        return findHoldRefusal(view, ruleSet);
+    }
+
+    private static Optional<ServiceException> findHoldRefusal(MetadataView view, String ruleSet) {
         return RulesHold.findActive(view, ruleSet)
                 .map(hold -> new ServiceException(SentinelError.RULES_OUTDATED, hold.formatMessage(ruleSet)));
     }

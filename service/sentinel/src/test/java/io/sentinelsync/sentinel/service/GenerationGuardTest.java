@@ -136,6 +136,19 @@ class GenerationGuardTest {
     }
 
     @Test
+    void namesHoldBeforeComparisonOfProgressHasEnded() {
+        original.metadata.update(ProgressGeneration::incrementGeneration);
+        original.deployRules("north");
+        original.recordChanges();
+        Node restored = startFromBackup();
+
+        restored.guard.refreshState();
+
+        assertThat(restored.generations.isVerified()).isFalse();
+        assertThat(restored.findRefusalCode("north")).isEqualTo("RULES_OUTDATED");
+    }
+
+    @Test
     void keepsGenerationsWhenRestoredClusterRepairsSentinelOfLaterEpoch() {
         original.updater.reportDamage(1, "Damaged.");
         original.deployRules("north");
