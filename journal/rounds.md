@@ -31,12 +31,18 @@ for each core, a quarter of the reads missed it, and those requests took the slo
 |---|---|---|---|---|
 | 0.5.0 | 39.2; 36.4; 35.1 | 73.2; 67.6; 70.7 | 4.7; 4.5; 4.3 | 147 |
 | One round at a time | 26.1; 35.8; 31.5 | 66.6; 99.3; 81.9 | 3.5; 4.2; 4.0 | 65 |
+| 0.5.0, with another seed | 33.8; 31.7; 33.5 | 59.1; 52.7; 57.6 | 3.9; 3.9; 4.1 | 152 |
+| Overlapping rounds on one router, with that seed | 26.8; 22.8; 28.8 | 50.7; 38.9; 49.9 | 3.9; 3.6; 4.0 | 77 |
 
 The first version had a worse p99, for two reasons:
 
 - **About 7% of the answers missed their round.** The first guess was deleted reference keys, but an instrumented run had none. The bumps changed routers instead. Each poll sends `listShards`, the source refuses it,
   and that counted as a failure of the router. A bump on another router omits its round. A refusal of that command no longer counts.
 - **A request waited 7 to 11 ms for the running round.** Up to three now overlap, because a round took about as long as three bumps.
+
+The two changes were timed only together, in a build that also had the other fixes of wrong data and logged no unchanged rows. `check` fell from a p99 of 31 to 56 ms to 0.4 to 0.6, which is the first change.
+The second shows little: `bump_wait` and `round` together had a mean of 11 to 16 ms, against 14 to 21, while 0.5.0 was 10% faster in that series too. A trace counts the part of a round that overlaps the previous bump as `bump_wait`, so only their sum is meaningful.
+**The aim of 17 / 28 ms is missed.** That sum is half of a confirmation, and the next thing to shorten.
 
 With both changes, 100 collections, twelve streams and 20 edits a second, on three nodes of a busy machine, in one run:
 

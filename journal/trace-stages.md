@@ -35,5 +35,6 @@ Three runs of 0.5.0 on MongoDB had shown a p99 of 37 to 49 ms for `raft`, agains
 | In memory | 0.4.0 | 5.3; 4.1; 4.2 | 46; 20; 13 | 78; 40; 39 | 23; 18; 20 |
 | | 0.5.0 | 5.1; 4.3; 5.1 | 18; 14; 13 | 55; 45; 39 | 21; 22; 20 |
 
-So 0.5.0's log is not slower. In the earlier runs the source's own write p99 was 58 to 212 ms, three to ten times that of these, which points to a slow disk that both used. That is an inference: those runs' traces were not kept, and they had twice the data.
-Here the only run whose tail named `disk` was the one with the maximum of 86 ms, of 0.4.0 on the shared disk.
+So 0.5.0's log is not slower. In the earlier runs the source's own write p99 was 58 to 212 ms, three to ten times that of these, which points to a slow disk or a contended host. That is an inference: those runs' traces were not kept, and they had twice the data.
+A later series supports it in part: while the host withheld processors, `raft` had a p99 of 15 to 28 ms in both 0.5.0 and 0.6.0 and the bump's write 58 to 102, and afterwards 4 to 5 and 20 to 22.
+In the table, the only run whose tail named `disk` was the one with the maximum of 86 ms, of 0.4.0 on the shared disk.

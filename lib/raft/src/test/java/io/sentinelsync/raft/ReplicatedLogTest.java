@@ -271,7 +271,8 @@ class ReplicatedLogTest {
             Directories.deleteIfExists(
                     group.listSegments(0).firstEntry().getValue().getParent());
             CompletableFuture<Bytes> append = group.getNode(0).log().append(TestGroup.createEntry(0, 20_000_000));
-            await().atMost(TestGroup.TIMEOUT).until(() -> !group.fatalErrors.isEmpty());
+            // The failure closes the log, so Ratis's thread that advances the commit index can end with an exception.
+            await().dontCatchUncaughtExceptions().atMost(TestGroup.TIMEOUT).until(() -> !group.fatalErrors.isEmpty());
             assertThat(ServiceException.hasCode(group.fatalErrors.remove(0), RaftError.LOG_FAILED))
                     .isTrue();
             assertThat(append).failsWithin(TestGroup.TIMEOUT);
