@@ -165,8 +165,18 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Deploys the rule set {@code default} and waits until it is served. */
     public LocalCluster deployAndWait(String rulesText) {
-        admin.deployRules("default", rulesText);
-        waitUntilServing(START_TIMEOUT);
+        int version = admin.deployRules("default", rulesText, Map.of())
+                .required("version")
+                .asInt();
+        // A change in place begins after the command returns, and the previous version keeps streaming until then.
+        admin.waitForStatus(
+                ClusterStatus.class,
+                START_TIMEOUT,
+                status -> isServing(status)
+                        && status.streams().stream()
+                                .filter(stream -> stream.ruleSet().equals("default")
+                                        && stream.role().equals("active"))
+                                .allMatch(stream -> stream.version() == version));
         return this;
     }
 

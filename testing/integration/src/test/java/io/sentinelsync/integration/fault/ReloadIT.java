@@ -92,17 +92,20 @@ class ReloadIT extends FaultClusterFixture {
 
     @Test
     void publishesDuringLoadOfExemptCollection() throws IOException {
-        database.getCollection("cache_1").insertOne(new Document("_id", "entry").append("owner", "ben"));
+        database.getCollection("cache_1")
+                .insertOne(new Document("_id", "entry").append("owner", USER_ID).append("content", "cached"));
         cluster.deployAndWait(RULES + """
                   cache:
                     auto_subscribe: true
-                    query: SELECT _id AS id FROM cache_1 WHERE owner = auth.user_id()
+                    query: SELECT _id AS id, content FROM cache_1 WHERE owner = auth.user_id()
                 """);
-        confirmEdit();
+        Checkpoint loaded =
+                syncClient.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
+        assertThat(loaded.rows()).containsKey("cache_1/entry");
 
         dropAndStartLoad("cache_1");
 
-        confirmEdit();
+        assertThat(confirmEdit().rows()).doesNotContainKey("cache_1/entry");
         assertThat(countResnapshots()).isEqualTo(1);
         assertThat(load).isNotDone();
     }
