@@ -13,6 +13,11 @@ public final class Buckets {
         return Math.floorMod(Bytes.fromUtf8(bucket).computeHash(), PARTITION_COUNT);
     }
 
+    /** Returns the index of the stream shard that holds the buckets and lookups of {@code partition} (S1). */
+    public static int getShardIndex(int partition, int shardCount) {
+        return partition % shardCount;
+    }
+
     public static boolean isLookup(String bucket) {
         return bucket.startsWith(LOOKUP_PREFIX);
     }

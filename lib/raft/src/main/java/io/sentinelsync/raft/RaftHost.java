@@ -32,7 +32,7 @@ public interface RaftHost extends AutoCloseable {
     /**
      * Opens this node's member of a group. The restart rule (I9) is applied inside: the disk may be empty, old or torn.
      *
-     * @param groupId a stream's group uses {@code StreamId.value()}; 0 is the metadata group
+     * @param groupId a stream shard's group uses {@code ShardId.value()}; 0 is the metadata group
      * @param members the initial voters if {@code founding}, identical on every founder; otherwise the current members
      * @param founding whether this node is an initial voter. It is safe to pass true at every start: the group is
      *     founded only if the other founders are empty too. With false, the member waits for the leader to add it.

@@ -25,6 +25,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
@@ -164,9 +165,9 @@ public final class IngestService implements AutoCloseable {
         PeriodicTasks.scheduleTask(executor, this::reconcileSpool, 1, 1, SECONDS);
     }
 
-    /** Returns what opens the cursors of one leader of {@code streamId}. */
-    public CursorRouter createRouter(StreamId streamId, StreamId rulesId, CollectionFilter filter) {
-        return new CursorRouter(streamId, rulesId, filter, environment, environment);
+    /** Returns what opens the cursors of one leader of {@code shardId}. */
+    public CursorRouter createRouter(ShardId shardId, StreamId rulesId, CollectionFilter filter) {
+        return new CursorRouter(shardId, rulesId, filter, environment, environment);
     }
 
     /** Lets the peers copy the events that only this spool holds, and writes the recorded ones to its files. */
@@ -371,7 +372,7 @@ public final class IngestService implements AutoCloseable {
                         read. Unless another spool or the source still has them, the stream re-snapshots. Remedy: fix \
                         what holds the stream back, or raise ingest.disk_percent.\
                         """.formatted(cluster.nodeId(), status.maxBytes());
-                events.recordEvent(SpoolError.SPOOL_FULL, backlog.streamId(), message);
+                events.recordEvent(SpoolError.SPOOL_FULL, backlog.shardId().getStreamId(), message);
             }
         }
         reportedEvictedCounter = status.evictedCounter();
@@ -469,7 +470,7 @@ public final class IngestService implements AutoCloseable {
 
         @Override
         public CompletableFuture<AsyncCursor> openCursor(
-                StreamId owner, CollectionFilter filter, @Nullable ResumeToken token) {
+                ShardId owner, CollectionFilter filter, @Nullable ResumeToken token) {
             if (!owner.equals(SourceReader.READER_ID)) {
                 return supplyAsync(() -> new PooledCursor(source.openCursor(owner, filter, token)), pool);
             }
@@ -577,7 +578,7 @@ public final class IngestService implements AutoCloseable {
                     if (cursor instanceof ReaderCursor) {
                         latencyProbe
                                 .observeBump(bump, nowNanos)
-                                .ifPresent(barrier -> sentinel.requestBarrier(barrier.streamId(), barrier.nonce()));
+                                .ifPresent(barrier -> sentinel.requestBarrier(barrier.shardId(), barrier.nonce()));
                     }
                 }
             }

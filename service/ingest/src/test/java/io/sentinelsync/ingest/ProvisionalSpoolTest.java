@@ -17,7 +17,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.ingest.protocol.SpoolSettings;
@@ -470,7 +470,7 @@ class ProvisionalSpoolTest {
         });
         return new IngestService(
                 new ClusterClient(NODE_ID, nodeRpc, metadata, nodeId -> true),
-                (code, streamId, message) -> {},
+                (code, shardId, message) -> {},
                 meters,
                 new TraceLog(),
                 failure -> {},
@@ -485,10 +485,10 @@ class ProvisionalSpoolTest {
     }
 
     private void addStream() {
-        var id = new StreamId(1L << 44);
+        var id = new ShardId(1L << 44);
         String rules = "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id FROM jobs'}}}";
-        metadata.update((view, changes) ->
-                changes.put(StreamRecord.TABLE.getKey(id), new StreamRecord(id, "north", 1, rules, false)));
+        metadata.update((view, changes) -> changes.put(
+                StreamRecord.TABLE.getKey(id), new StreamRecord(id.getStreamId(), "north", 1, rules, false)));
     }
 
     private void placeSpool() {

@@ -1,7 +1,7 @@
 package io.sentinelsync.sentinel;
 
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * first call (I1). Failed bumps and writer changes are retried internally, so repeating once a second is enough.
  */
 public interface SentinelClient {
-    void requestBarrier(StreamId streamId, long nonce);
+    void requestBarrier(ShardId shardId, long nonce);
 
     void requestCheckpoint(String ruleSet, long userKey, long nonce);
 
@@ -19,13 +19,13 @@ public interface SentinelClient {
     default void registerExpectation(Registration registration) {}
 
     /** Requests a bump with {@link Stamp.CheckpointRequest#createRoundRequest}, after a round for the stream's expectation. */
-    default void requestRound(StreamId streamId, long nonce) {}
+    default void requestRound(ShardId shardId, long nonce) {}
 
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
 
-    /** Sets a {@link StreamFence} for {@code streamId} in the metadata, unless it has one. */
-    CompletableFuture<?> fenceStream(StreamId streamId);
+    /** Sets a {@link StreamFence} for {@code shardId} in the metadata, unless it has one. */
+    CompletableFuture<?> fenceStream(ShardId shardId);
 
     /**
      * Makes the writer move the checkpoint counter above the {@link ClockCounter}, and so above every counter of a history
@@ -44,21 +44,21 @@ public interface SentinelClient {
     }
 
     /**
-     * Fails, and makes every stream wait for an operator, if the source has lost most documents of {@code streamId} since the
+     * Fails, and makes every stream wait for an operator, if the source has lost most documents of {@code shardId} since the
      * sentinel's repair began. A stream calls it before it lifts a fence, and before it publishes a re-snapshot above one.
      * The result is the number of further documents that the stream may lose before it must repeat the call.
      */
-    default CompletableFuture<Long> checkDataLoss(StreamId streamId) {
+    default CompletableFuture<Long> checkDataLoss(ShardId shardId) {
         return CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
 
-    /** Returns whether {@code streamId} must not scan yet, because {@link #checkDataLoss} needs its earlier row counts. */
-    default boolean isBaselinePending(StreamId streamId) {
+    /** Returns whether {@code shardId} must not scan yet, because {@link #checkDataLoss} needs its earlier row counts. */
+    default boolean isBaselinePending(ShardId shardId) {
         return false;
     }
 
     /** Maintains the counts for {@link #checkDataLoss}. A leader calls it periodically with its last committed checkpoint. */
-    default CompletableFuture<?> updateBaseline(StreamId streamId, long checkpointId) {
+    default CompletableFuture<?> updateBaseline(ShardId shardId, long checkpointId) {
         return CompletableFuture.allOf();
     }
 

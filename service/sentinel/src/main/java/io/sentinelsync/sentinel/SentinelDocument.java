@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.LongMath;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.ParsedSentinel.Malformed;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
@@ -116,7 +116,7 @@ public record SentinelDocument(
         for (Stamp stamp : stamps) {
             if (stamp instanceof Barrier barrier) {
                 barriers.add(new BsonDocument(
-                                "stream", new BsonString(barrier.streamId().toString()))
+                                "stream", new BsonString(barrier.shardId().toString()))
                         .append("nonce", new BsonInt64(barrier.nonce())));
             } else if (stamp instanceof CheckpointRequest request) {
                 requests.add(new BsonDocument("ruleSet", new BsonString(request.ruleSet()))
@@ -162,7 +162,7 @@ public record SentinelDocument(
     }
 
     private static Barrier readBarrier(BsonDocument element) {
-        return new Barrier(StreamId.parse(element.getString("stream").getValue()), readInteger(element, "nonce"));
+        return new Barrier(ShardId.parse(element.getString("stream").getValue()), readInteger(element, "nonce"));
     }
 
     private static CheckpointRequest readRequest(BsonDocument element) {

@@ -9,7 +9,7 @@ import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +47,7 @@ public record SentinelEpoch(
     private static final int MAX_DELETED_FENCE_COUNT = 64;
 
     /** No stream has this ID. */
-    private static final StreamId CLOCK_FENCE_ID = new StreamId(4);
+    private static final ShardId CLOCK_FENCE_ID = new ShardId(4);
 
     public SentinelEpoch(long epoch, long firstCounter, long ceiling, boolean installed) {
         this(epoch, firstCounter, ceiling, installed, List.of());
@@ -109,33 +109,30 @@ public record SentinelEpoch(
                 : new SentinelEpoch(epoch, firstCounter, counter + MIN_RESERVED_COUNTERS, installed, fences);
     }
 
-    public Optional<StreamFence> findFence(StreamId streamId) {
-        return fences.stream()
-                .filter(fence -> fence.streamId().equals(streamId))
-                .findFirst();
+    public Optional<StreamFence> findFence(ShardId shardId) {
+        return fences.stream().filter(fence -> fence.shardId().equals(shardId)).findFirst();
     }
 
-    /** Returns a bound on the checkpoint IDs of {@code streamId}, if it has a fence that is not lifted. */
-    public OptionalLong findMaxCheckpointId(StreamId streamId) {
-        return findFence(streamId).stream()
+    /** Returns a bound on the checkpoint IDs of {@code shardId}, if it has a fence that is not lifted. */
+    public OptionalLong findMaxCheckpointId(ShardId shardId) {
+        return findFence(shardId).stream()
                 .filter(fence -> !fence.lifted())
                 .mapToLong(StreamFence::getMaxCheckpointId)
                 .findFirst();
     }
 
     /**
-     * Fences each of {@code streamIds} at the ceiling, and returns a bound on their checkpoint IDs. For one use inside
+     * Fences each of {@code shardIds} at the ceiling, and returns a bound on their checkpoint IDs. For one use inside
      * a metadata update.
      */
-    public static long fenceStreams(List<StreamId> streamIds, MetadataView metadataView, MetadataChanges changes) {
+    public static long fenceStreams(List<ShardId> shardIds, MetadataView metadataView, MetadataChanges changes) {
         SentinelEpoch record = readFrom(metadataView);
-        for (StreamId streamId : streamIds) {
-            record = record.addFence(streamId);
+        for (ShardId shardId : shardIds) {
+            record = record.addFence(shardId);
         }
         List<StreamFence> deleted = record.fences.stream()
-                .filter(fence -> metadataView
-                        .get(StreamRecord.TABLE.getKey(fence.streamId()))
-                        .isEmpty())
+                .filter(fence ->
+                        StreamRecord.findByShard(metadataView, fence.shardId()).isEmpty())
                 .toList();
         List<StreamFence> kept = new ArrayList<>(record.fences);
         kept.removeAll(deleted.subList(0, Math.max(0, deleted.size() - MAX_DELETED_FENCE_COUNT)));
@@ -143,15 +140,15 @@ public record SentinelEpoch(
         return CheckpointIds.fromCounter(record.ceiling);
     }
 
-    /** Returns the record in which {@code streamId} has a fence at the ceiling. That lifts an earlier one. */
-    public SentinelEpoch addFence(StreamId streamId) {
-        if (findMaxCheckpointId(streamId).equals(OptionalLong.of(CheckpointIds.fromCounter(ceiling)))) {
+    /** Returns the record in which {@code shardId} has a fence at the ceiling. That lifts an earlier one. */
+    public SentinelEpoch addFence(ShardId shardId) {
+        if (findMaxCheckpointId(shardId).equals(OptionalLong.of(CheckpointIds.fromCounter(ceiling)))) {
             return this;
         }
-        long generation = findFence(streamId).map(StreamFence::generation).orElse(0L) + 1;
+        long generation = findFence(shardId).map(StreamFence::generation).orElse(0L) + 1;
         List<StreamFence> updated = new ArrayList<>(fences);
-        updated.removeIf(fence -> fence.streamId().equals(streamId));
-        updated.add(new StreamFence(streamId, ceiling, generation, false));
+        updated.removeIf(fence -> fence.shardId().equals(shardId));
+        updated.add(new StreamFence(shardId, ceiling, generation, false));
         return withFences(updated);
     }
 
@@ -161,7 +158,7 @@ public record SentinelEpoch(
             return this;
         }
         List<StreamFence> updated = new ArrayList<>(fences);
-        updated.removeIf(fence -> fence.streamId().equals(CLOCK_FENCE_ID));
+        updated.removeIf(fence -> fence.shardId().equals(CLOCK_FENCE_ID));
         updated.add(new StreamFence(CLOCK_FENCE_ID, clockCounter, 1, true));
         // A writer that has yet to see this fence limits its bumps with the old offset, so it needs a reserve.
         long newCeiling = Math.max(ceiling, clockCounter + 1 + MIN_RESERVED_COUNTERS);
@@ -170,7 +167,7 @@ public record SentinelEpoch(
 
     /** Returns the record with {@code fence} lifted, unless a later fence has replaced it. */
     public SentinelEpoch liftFence(StreamFence fence) {
-        var lifted = new StreamFence(fence.streamId(), fence.ceiling(), fence.generation(), true);
+        var lifted = new StreamFence(fence.shardId(), fence.ceiling(), fence.generation(), true);
         return withFences(fences.stream()
                 .map(other -> other.equals(fence) ? lifted : other)
                 .toList());

@@ -1,6 +1,7 @@
 package io.sentinelsync.sentinel;
 
-import io.sentinelsync.core.StreamId;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.sentinelsync.core.ShardId;
 
 /**
  * Bounds the checkpoints of a stream without reading its log, whatever has happened to the source. The sentinel writer
@@ -10,7 +11,7 @@ import io.sentinelsync.core.StreamId;
  * @param generation counts the fences of this stream, from 1. Each was lifted before the next one was set
  * @param lifted whether the stream's leader has asked to publish again. It then does so only after a new barrier
  */
-public record StreamFence(StreamId streamId, long ceiling, long generation, boolean lifted) {
+public record StreamFence(@JsonProperty("streamId") ShardId shardId, long ceiling, long generation, boolean lifted) {
     public long getMaxCheckpointId() {
         return CheckpointIds.fromCounter(ceiling);
     }

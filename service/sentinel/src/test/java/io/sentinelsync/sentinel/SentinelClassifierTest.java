@@ -2,7 +2,7 @@ package io.sentinelsync.sentinel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.ParsedSentinel.Malformed;
 import io.sentinelsync.sentinel.SentinelVerdict.Damaged;
 import io.sentinelsync.source.RawBson;
@@ -81,7 +81,7 @@ class SentinelClassifierTest {
                 3,
                 1500,
                 -7,
-                List.of(new Stamp.Barrier(new StreamId(0xabc), Long.MIN_VALUE)),
+                List.of(new Stamp.Barrier(new ShardId(0xabc), Long.MIN_VALUE)),
                 List.of(new Stamp.CheckpointRequest("default", -1, Long.MAX_VALUE)));
 
         assertThat(SentinelDocument.parse(document.toBytes())).isEqualTo(document);

@@ -1,6 +1,7 @@
 package io.sentinelsync.source;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ public interface Source extends SentinelStore, AutoCloseable {
      * @param resumeAfter the token of a sentinel event, or null to start at the present. A source can accept a token
      *     and still skip or repeat events
      */
-    ChangeCursor openCursor(StreamId streamId, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
+    ChangeCursor openCursor(ShardId shardId, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
 
     /**
      * Like {@link #openCursor}, for several streams. The state of one collection must not stop the others, so it does not
@@ -31,7 +32,7 @@ public interface Source extends SentinelStore, AutoCloseable {
      * @param readerIndex readers with consecutive indexes prefer different servers
      */
     ChangeCursor openSharedCursor(
-            StreamId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
+            ShardId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter);
 
     /** Checks the source and the selected collections as {@link #openCursor} does, and returns those that exist. */
     List<String> checkCollections(CollectionFilter filter);

@@ -12,7 +12,7 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import io.sentinelsync.core.FreePorts;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -170,13 +170,13 @@ public final class MongoServer implements AutoCloseable {
                 .formatted(upstream.getAddress()));
     }
 
-    /** Returns whether this server has a change cursor of {@code streamId} on {@code database}. */
-    public boolean hasCursor(String database, StreamId streamId) {
+    /** Returns whether this server has a change cursor of {@code shardId} on {@code database}. */
+    public boolean hasCursor(String database, ShardId shardId) {
         List<BsonDocument> pipeline = List.of(
                 BsonDocument.parse("{$currentOp: {idleCursors: true}}"),
                 BsonDocument.parse(
                         "{$match: {'cursor.originatingCommand.comment': '%s', 'cursor.originatingCommand.$db': '%s'}}"
-                                .formatted(streamId, database)));
+                                .formatted(shardId, database)));
         return client.getDatabase("admin").aggregate(pipeline).first() != null;
     }
 

@@ -1,7 +1,7 @@
 package io.sentinelsync.storage;
 
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,9 +11,9 @@ import java.util.Optional;
  * @param mapVersion the version of the partition map that the node has received
  */
 public record NodeStatistics(NodeId nodeId, long mapVersion, List<ReplicaStatistics> replicas) {
-    public Optional<ReplicaStatistics> findReplica(StreamId streamId) {
+    public Optional<ReplicaStatistics> findReplica(ShardId shardId) {
         return replicas.stream()
-                .filter(replica -> replica.streamId().equals(streamId))
+                .filter(replica -> replica.shardId().equals(shardId))
                 .findFirst();
     }
 }

@@ -2,7 +2,7 @@ package io.sentinelsync.storage;
 
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.StreamHead;
 
 /**
@@ -12,16 +12,16 @@ import io.sentinelsync.stream.StreamHead;
  * @param throughOpId the read covers operations with an ID up to this value, published or not. It must not
  *     exceed both the checkpoint and the last operation ID at {@code logIndex}
  */
-public record ReadPoint(StreamId streamId, long logIndex, long throughOpId) {
-    public static ReadPoint atCheckpoint(StreamId streamId, StreamHead head) {
-        return new ReadPoint(streamId, head.checkpointIndex(), head.checkpointId());
+public record ReadPoint(ShardId shardId, long logIndex, long throughOpId) {
+    public static ReadPoint atCheckpoint(ShardId shardId, StreamHead head) {
+        return new ReadPoint(shardId, head.checkpointIndex(), head.checkpointId());
     }
 
     public void writeTo(BinaryWriter writer) {
-        writer.writeLong(streamId.value()).writeVarLong(logIndex).writeLong(throughOpId);
+        writer.writeLong(shardId.value()).writeVarLong(logIndex).writeLong(throughOpId);
     }
 
     public static ReadPoint readFrom(BinaryReader reader) {
-        return new ReadPoint(new StreamId(reader.readLong()), reader.readVarLong(), reader.readLong());
+        return new ReadPoint(new ShardId(reader.readLong()), reader.readVarLong(), reader.readLong());
     }
 }

@@ -1,6 +1,7 @@
 package io.sentinelsync.storage;
 
-import io.sentinelsync.core.StreamId;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.sentinelsync.core.ShardId;
 import java.util.Set;
 
 /**
@@ -14,7 +15,7 @@ import java.util.Set;
  * @param diskBytes the size of its files, {@code resumeDataBytes} included
  */
 public record ReplicaStatistics(
-        StreamId streamId,
+        @JsonProperty("streamId") ShardId shardId,
         long mapVersion,
         long appliedIndex,
         long flushedIndex,

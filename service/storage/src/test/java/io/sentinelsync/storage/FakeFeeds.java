@@ -2,7 +2,7 @@ package io.sentinelsync.storage;
 
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
@@ -47,25 +47,25 @@ public final class FakeFeeds implements Feeds {
     }
 
     @Override
-    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+    public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
         return CompletableFuture.completedFuture(model.getHead());
     }
 
     @Override
     public PartitionFeed subscribePartitions(
-            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+            ShardId shardId, BitSet partitions, LogPosition after, PartitionListener listener) {
         var closed = new AtomicBoolean();
         POLLER.execute(() -> deliverBatch(partitions, after.index(), listener, closed));
         return () -> closed.set(true);
     }
 
     @Override
-    public void reportProgress(StreamId streamId, StorageProgress progress) {
+    public void reportProgress(ShardId shardId, StorageProgress progress) {
         flushedIndex = progress.flushedIndex();
     }
 
     @Override
-    public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+    public BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
         throw new UnsupportedOperationException("Storage does not subscribe to buckets");
     }
 

@@ -218,8 +218,9 @@ class StorageClusterTest {
         syncClient(client, this::readPage);
         cluster.model.removeRow("b0", 0);
         cluster.model.commitEntry(true);
-        long floorOpId =
-                cluster.admin.expireHistory(StorageTestCluster.STREAM_ID).join();
+        long floorOpId = cluster.admin
+                .expireHistory(StorageTestCluster.STREAM_ID.getStreamId())
+                .join();
         waitUntil(() -> cluster.findReplica("n1").orElseThrow().floorOpId() == floorOpId);
 
         assertThat(syncClient(client, this::readPage).get(0).kind()).isEqualTo(Operation.Kind.CLEAR);

@@ -11,7 +11,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
@@ -32,7 +32,7 @@ import java.util.function.UnaryOperator;
 
 /** Storage nodes in one JVM with real RPC and databases, around one model stream and in-memory metadata. */
 final class StorageTestCluster implements AutoCloseable {
-    static final StreamId STREAM_ID = new StreamId(0xabc);
+    static final ShardId STREAM_ID = new ShardId(0xabc);
 
     final ModelStream model = new ModelStream(1);
     final FakeMetadata metadata = new FakeMetadata();
@@ -51,7 +51,7 @@ final class StorageTestCluster implements AutoCloseable {
 
     private record Node(ClusterClient cluster, StorageService service, FakeFeeds feeds) {}
 
-    private final EventLog events = (code, streamId, message) -> eventCodes.add(code.name());
+    private final EventLog events = (code, shardId, message) -> eventCodes.add(code.name());
     private final Path directory;
     private final RocksResources resources = new RocksResources(128 << 20);
     private final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
@@ -60,7 +60,8 @@ final class StorageTestCluster implements AutoCloseable {
     StorageTestCluster(Path directory) {
         this.directory = directory;
         metadata.update((metadataView, changes) -> changes.put(
-                StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false)));
+                StreamRecord.TABLE.getKey(STREAM_ID),
+                new StreamRecord(STREAM_ID.getStreamId(), "default", 1, "", false)));
         controller = new PartitionController(
                 coordinator, events, new SimpleMeterRegistry(), feeds, createSettings("coordinator"));
         admin = new StorageAdmin(coordinator, feeds, createSettings("coordinator"));

@@ -77,7 +77,7 @@ class UncheckedHistoryTest {
                     .map(Operation::kind)
                     .containsExactly(Operation.Kind.REMOVE);
         }
-        assertThat(readFloor()).isEqualTo(new ResumeFloor(STREAM_ID, checkpointId, 1));
+        assertThat(readFloor()).isEqualTo(new ResumeFloor(STREAM_ID.getStreamId(), checkpointId, 1));
     }
 
     @Test
@@ -98,7 +98,7 @@ class UncheckedHistoryTest {
         cluster.startNodes("n1");
         for (int revision : List.of(1, 2)) {
             deployRevision(revision, false);
-            var expected = new ResumeFloor(STREAM_ID, publishRemoval(revision), revision);
+            var expected = new ResumeFloor(STREAM_ID.getStreamId(), publishRemoval(revision), revision);
 
             assertThat(readFromPositionOne("n1")).doesNotContain(Operation.Kind.REMOVE);
             await().atMost(TIMEOUT).until(this::readFloor, expected::equals);
@@ -136,7 +136,7 @@ class UncheckedHistoryTest {
     }
 
     private ResumeFloor readFloor() {
-        return ResumeFloor.readFrom(cluster.metadata.getView(), STREAM_ID);
+        return ResumeFloor.readFrom(cluster.metadata.getView(), STREAM_ID.getStreamId());
     }
 
     private List<Operation.Kind> readFromPositionOne(String node) {

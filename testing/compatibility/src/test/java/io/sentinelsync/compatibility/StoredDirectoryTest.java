@@ -75,7 +75,9 @@ class StoredDirectoryTest {
                                 "default", TokenPolicy.ofAudience("audience"), STREAM_ID, new StreamId(1), 2, 3, 4),
                         RuleSetRecord.class),
                 createRecord(
-                        StreamPlacement.createFounding(STREAM_ID, List.of(NODE)).withLogLost(), StreamPlacement.class),
+                        StreamPlacement.createFounding(STREAM_ID.getOnlyShard(), List.of(NODE))
+                                .withLogLost(),
+                        StreamPlacement.class),
                 createRecord(new SentinelEpoch(1, 2, 3, true), SentinelEpoch.class),
                 createRecord(
                         new PartitionMap(

@@ -14,6 +14,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.replicator.index.IndexChange;
@@ -140,7 +141,7 @@ class StoredEncodingTest {
                 1,
                 2,
                 3,
-                List.of(new Stamp.Barrier(new StreamId(4), 5)),
+                List.of(new Stamp.Barrier(new ShardId(4), 5)),
                 List.of(new Stamp.CheckpointRequest("default", 6, 7)));
 
         // Compressors may choose other bytes for the same entry, so this sample is only read.
@@ -170,7 +171,7 @@ class StoredEncodingTest {
                 0,
                 3,
                 List.of(),
-                List.of(Stamp.CheckpointRequest.createRoundRequest(new StreamId(4), 5)),
+                List.of(Stamp.CheckpointRequest.createRoundRequest(new ShardId(4), 5)),
                 new RoundResult(Set.of(expectation.getHash()), Set.of(6L)));
         var writer = new BinaryWriter();
         expectation.writeTo(writer);

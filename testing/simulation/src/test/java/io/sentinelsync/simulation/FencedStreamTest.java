@@ -194,7 +194,7 @@ class FencedStreamTest extends ScenarioTestBase {
                 () -> simulation.metadata.updateEpoch(
                         epoch -> {
                             var sentinel = (SentinelDocument) SentinelDocument.parse(source.getLastCommit().sentinel);
-                            long generation = epoch.findFence(stream.id)
+                            long generation = epoch.findFence(stream.id.getOnlyShard())
                                     .map(StreamFence::generation)
                                     .orElse(0L);
                             return new SentinelEpoch(
@@ -203,13 +203,20 @@ class FencedStreamTest extends ScenarioTestBase {
                                     epoch.ceiling(),
                                     epoch.installed(),
                                     List.of(new StreamFence(
-                                            stream.id, sentinel.getCheckpointCounter(), generation + 1, false)));
+                                            stream.id.getOnlyShard(),
+                                            sentinel.getCheckpointCounter(),
+                                            generation + 1,
+                                            false)));
                         },
                         () -> loop.scheduleTask(Duration.ofMillis(200), () -> simulation.dropsStamps = false)));
     }
 
     private StreamFence getFence() {
-        return simulation.metadata.getLatestEpoch().findFence(stream.id).orElseThrow();
+        return simulation
+                .metadata
+                .getLatestEpoch()
+                .findFence(stream.id.getOnlyShard())
+                .orElseThrow();
     }
 
     /** Passes each check for lost data, and lifts the fence that the stream has reached once {@code liftsFences} is set. */

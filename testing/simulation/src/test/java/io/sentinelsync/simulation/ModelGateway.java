@@ -5,6 +5,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.gateway.sync.BucketBudget;
@@ -98,7 +99,8 @@ final class ModelGateway implements Feeds, BucketReader {
     }
 
     @Override
-    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+    public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
+        StreamId streamId = shardId.getStreamId();
         return callNode(() -> {
             ModelStream stream = cluster.getStream(streamId);
             ModelStorage storage = cluster.getStorage(streamId);
@@ -113,7 +115,8 @@ final class ModelGateway implements Feeds, BucketReader {
     }
 
     @Override
-    public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+    public BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
+        StreamId streamId = shardId.getStreamId();
         ModelStorage storage = cluster.getStorage(streamId);
         var environment = new InMemoryBucketFeed.Environment() {
             @Override
@@ -139,7 +142,7 @@ final class ModelGateway implements Feeds, BucketReader {
             }
         };
         var feed = new InMemoryBucketFeed(
-                streamId, environment, new Random(loop.getRandom().nextLong()), listener);
+                shardId, environment, new Random(loop.getRandom().nextLong()), listener);
         storage.feeds.add(feed);
         feed.signalEntries();
         return feed;
@@ -148,25 +151,25 @@ final class ModelGateway implements Feeds, BucketReader {
     @Override
     public CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
         return callNode(() -> buckets.stream()
-                .map(bucket -> cluster.getStorage(point.streamId()).readSummary(point, bucket))
+                .map(bucket -> cluster.getStorage(point.shardId().getStreamId()).readSummary(point, bucket))
                 .toList());
     }
 
     @Override
     public CompletableFuture<List<BucketPage>> readPages(ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         return callNode(() -> ranges.stream()
-                .map(range -> cluster.getStorage(point.streamId()).readPage(point, range))
+                .map(range -> cluster.getStorage(point.shardId().getStreamId()).readPage(point, range))
                 .toList());
     }
 
     @Override
     public PartitionFeed subscribePartitions(
-            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+            ShardId shardId, BitSet partitions, LogPosition after, PartitionListener listener) {
         throw new UnsupportedOperationException("Only storage nodes subscribe to partitions.");
     }
 
     @Override
-    public void reportProgress(StreamId streamId, StorageProgress progress) {
+    public void reportProgress(ShardId shardId, StorageProgress progress) {
         throw new UnsupportedOperationException("Only storage nodes report progress.");
     }
 

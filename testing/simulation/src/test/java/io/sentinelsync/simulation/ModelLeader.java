@@ -3,7 +3,7 @@ package io.sentinelsync.simulation;
 import com.google.common.collect.ContiguousSet;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.CursorRouter;
@@ -81,7 +81,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
         rules = stream.revisions.get(Math.max(
                 stream.oldestKnownRevision, stream.getProgress().rules().applied()));
-        router = new CursorRouter(stream.id, rules.id(), rules.collections(), this, process);
+        router = new CursorRouter(stream.id.getOnlyShard(), rules.id(), rules.collections(), this, process);
         electedAtSequence = simulation.source.getLastCommit().sequence;
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
@@ -90,7 +90,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                 .withEpochExtension(
                         (event, latest) -> stream.isRecoveryUnverified ? simulation.adoptLostCounters(event) : latest);
         protocol = new StreamProtocol(
-                stream.id,
+                stream.id.getOnlyShard(),
                 Simulation.RULE_SET,
                 simulation.getSettings(),
                 simulation.limits,
@@ -153,7 +153,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
-    public CompletableFuture<AsyncCursor> openCursor(StreamId owner, CollectionFilter filter, ResumeToken token) {
+    public CompletableFuture<AsyncCursor> openCursor(ShardId owner, CollectionFilter filter, ResumeToken token) {
         stream.directCursorCount++;
         return process.openSourceCursor(filter, token, opened -> cursor = opened);
     }
@@ -189,7 +189,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
 
     @Override
     public void requestBarrier(long nonce) {
-        simulation.sendStamp(new Stamp.Barrier(stream.id, nonce));
+        simulation.sendStamp(new Stamp.Barrier(stream.id.getOnlyShard(), nonce));
     }
 
     @Override
@@ -200,14 +200,15 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     @Override
     public void registerExpectation(CatalogExpectation expectation) {
         registeredHashes.add(expectation.getHash());
-        lastRegistration = simulation.sendRegistration(new Registration(stream.id, Simulation.RULE_SET, expectation));
+        lastRegistration = simulation.sendRegistration(
+                new Registration(stream.id.getOnlyShard(), Simulation.RULE_SET, expectation));
     }
 
     @Override
     public void requestRound(long nonce) {
         // Both messages use one connection.
-        lastRegistration.thenRun(
-                () -> simulation.sendStamp(Stamp.CheckpointRequest.createRoundRequest(stream.id, nonce)));
+        lastRegistration.thenRun(() ->
+                simulation.sendStamp(Stamp.CheckpointRequest.createRoundRequest(stream.id.getOnlyShard(), nonce)));
     }
 
     @Override

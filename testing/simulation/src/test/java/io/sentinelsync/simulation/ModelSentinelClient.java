@@ -1,7 +1,7 @@
 package io.sentinelsync.simulation;
 
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
@@ -20,8 +20,8 @@ final class ModelSentinelClient implements SentinelClient {
     }
 
     @Override
-    public void requestBarrier(StreamId streamId, long nonce) {
-        simulation.sendStamp(new Stamp.Barrier(streamId, nonce));
+    public void requestBarrier(ShardId shardId, long nonce) {
+        simulation.sendStamp(new Stamp.Barrier(shardId, nonce));
     }
 
     @Override
@@ -35,10 +35,10 @@ final class ModelSentinelClient implements SentinelClient {
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(StreamId streamId) {
+    public CompletableFuture<?> fenceStream(ShardId shardId) {
         return node.metadata.update((metadata, changes) -> {
-            if (SentinelEpoch.readFrom(metadata).findMaxCheckpointId(streamId).isEmpty()) {
-                SentinelEpoch.fenceStreams(List.of(streamId), metadata, changes);
+            if (SentinelEpoch.readFrom(metadata).findMaxCheckpointId(shardId).isEmpty()) {
+                SentinelEpoch.fenceStreams(List.of(shardId), metadata, changes);
             }
         });
     }

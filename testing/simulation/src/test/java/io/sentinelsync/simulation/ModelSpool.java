@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.SourceReader;
@@ -189,7 +189,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     }
 
     @Override
-    public CompletableFuture<AsyncCursor> openCursor(StreamId owner, CollectionFilter coverage, ResumeToken token) {
+    public CompletableFuture<AsyncCursor> openCursor(ShardId owner, CollectionFilter coverage, ResumeToken token) {
         if (isCutOffFromSource) {
             return process.callSource(() -> {
                 throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The node cannot reach the source.");

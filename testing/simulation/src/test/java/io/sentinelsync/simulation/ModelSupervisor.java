@@ -38,7 +38,7 @@ final class ModelSupervisor {
         recovery = new SimulatedRecovery(
                 simulation.metadata.replicatorCopy,
                 sentinel,
-                stream.id,
+                stream.id.getOnlyShard(),
                 () -> stream.isRecoveryUnverified,
                 simulation.loop.drawChance(0.5));
     }

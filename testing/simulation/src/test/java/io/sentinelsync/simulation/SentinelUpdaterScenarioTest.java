@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ClockCounter;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -32,7 +32,7 @@ class SentinelUpdaterScenarioTest extends ScenarioTestBase {
         simulation.messageFaultProbability = 0.1;
 
         for (int count = 1; count <= 5 * ROUND_COUNT; count++) {
-            var fenced = new StreamId(100 + count % 3);
+            var fenced = new ShardId(100 + count % 3);
             simulation.metadata.commitUpdate(
                     (metadata, changes) -> SentinelEpoch.fenceStreams(List.of(fenced), metadata, changes));
             bumpWithBothWriters(5);

@@ -25,7 +25,7 @@ import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Json;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.simulator.CommitPage;
 import io.sentinelsync.simulator.SimulatorConfig;
 import io.sentinelsync.simulator.SimulatorControl;
@@ -178,7 +178,7 @@ final class SourceBenchmark {
                 : CollectionFilter.of(List.of(), List.of(""));
         try (Source source = MongoSource.connect(new SourceSettings(uri, config.database(), Duration.ofSeconds(30)))) {
             EpochClock.sleepUntil(startMicros - EpochClock.MICROS_PER_SECOND);
-            try (ChangeCursor cursor = source.openCursor(new StreamId(index + 1), filter, null)) {
+            try (ChangeCursor cursor = source.openCursor(new ShardId(index + 1), filter, null)) {
                 while (EpochClock.getMicros() < endMicros) {
                     cursor.fetchBatch().forEach(this::recordDelivery);
                 }

@@ -55,7 +55,7 @@ class DocumentDbEngineTest {
     @Test
     void deliversChangesOfWildcardCollections() {
         List<String> collections = new ArrayList<>();
-        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null)) {
+        try (ChangeCursor cursor = source.openCursor(STREAM.getOnlyShard(), FILTER, null)) {
             for (String collection : List.of("log_1", "other", "audit_1", "items")) {
                 simulator.getCollection(collection).insertOne(new BsonDocument());
             }
@@ -78,7 +78,7 @@ class DocumentDbEngineTest {
         var before = source.listCollections(filter).collections();
         assertThat(source.findMissingKeys("report", keys)).isEmpty();
 
-        try (ChangeCursor cursor = source.openCursor(STREAM, filter, null)) {
+        try (ChangeCursor cursor = source.openCursor(STREAM.getOnlyShard(), filter, null)) {
             report.aggregate(List.of(BsonDocument.parse("{$match: {_id: 2}}"), BsonDocument.parse("{$out: 'report'}")))
                     .toCollection();
 
@@ -166,7 +166,7 @@ class DocumentDbEngineTest {
         source = connectSource(TIMEOUT, assumeSingleShard);
         simulator.injectFault(new Fault.ReportSharded(false, TIMEOUT));
 
-        assertThatThrownBy(() -> source.openCursor(STREAM, FILTER, null))
+        assertThatThrownBy(() -> source.openCursor(STREAM.getOnlyShard(), FILTER, null))
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SHARDED");
     }
 
@@ -174,7 +174,7 @@ class DocumentDbEngineTest {
     void requiresSettingWhenShardCountIsUnknown() {
         simulator.injectFault(new Fault.FailCommands(List.of("getShardMap"), 115, 1, TIMEOUT));
 
-        assertThatThrownBy(() -> source.openCursor(STREAM, FILTER, null))
+        assertThatThrownBy(() -> source.openCursor(STREAM.getOnlyShard(), FILTER, null))
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SHARD_COUNT_UNKNOWN")
                 .hasMessageContaining("source.assume_single_shard");
         try (MongoSource assuming = connectSource(TIMEOUT, true)) {
@@ -206,7 +206,7 @@ class DocumentDbEngineTest {
     void reportsDisabledChangeStreams() {
         simulator.injectFault(new Fault.FailCommands(List.of("aggregate"), 115, 1, TIMEOUT));
 
-        assertThatThrownBy(() -> source.openCursor(STREAM, FILTER, null))
+        assertThatThrownBy(() -> source.openCursor(STREAM.getOnlyShard(), FILTER, null))
                 .hasFieldOrPropertyWithValue("code", "CHANGE_STREAMS_DISABLED")
                 .hasFieldOrPropertyWithValue("kind", SourceException.Kind.MISCONFIGURED);
         assertThat(findError().remedy()).contains("enable change streams");

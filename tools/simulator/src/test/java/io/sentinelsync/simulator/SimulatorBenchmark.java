@@ -16,6 +16,7 @@ import com.mongodb.client.model.Updates;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.simulator.query.SeededDocuments;
 import io.sentinelsync.source.ChangeCursor;
@@ -167,7 +168,7 @@ final class SimulatorBenchmark {
     }
 
     private ChangeCursor openCursor() {
-        return source.openCursor(new StreamId(1), ORDERS, null);
+        return source.openCursor(new ShardId(1), ORDERS, null);
     }
 
     private CompletableFuture<Void> startWriters(long commandCount, int bulkSize, long intervalNanos) {

@@ -73,7 +73,7 @@ class SourceAdapterIT {
         source = MongoSource.connect(SourceSettings.createDefault(simulator.getUri(), EmbeddedSimulator.DATABASE));
         cursor = await().atMost(TIMEOUT)
                 .ignoreException(SourceException.class)
-                .until(() -> source.openCursor(STREAM, FILTER, null), Objects::nonNull);
+                .until(() -> source.openCursor(STREAM.getOnlyShard(), FILTER, null), Objects::nonNull);
         getCollection(SentinelStore.COLLECTION)
                 .insertOne(BsonDocument.parse("{_id: 'sentinel', epoch: 1, counter: 1}"));
         confirmBump();
@@ -221,7 +221,7 @@ class SourceAdapterIT {
 
         simulator.getControl().injectFault(new Fault.ReportSharded(false, TIMEOUT));
 
-        assertThatThrownBy(() -> source.openCursor(STREAM, FILTER, token))
+        assertThatThrownBy(() -> source.openCursor(STREAM.getOnlyShard(), FILTER, token))
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SHARDED");
     }
 
@@ -253,7 +253,7 @@ class SourceAdapterIT {
 
     private List<ChangeEvent> fetchBatch() {
         if (cursor == null) {
-            cursor = source.openCursor(STREAM, FILTER, token);
+            cursor = source.openCursor(STREAM.getOnlyShard(), FILTER, token);
         }
         try {
             return cursor.fetchBatch();

@@ -1,7 +1,8 @@
 package io.sentinelsync.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.LogStateMachine;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
@@ -18,7 +19,7 @@ import java.util.List;
  * @param logLost the group has permanently lost its log or its majority, so the stream must be rebuilt under a new ID
  */
 public record StreamPlacement(
-        StreamId streamId,
+        @JsonProperty("streamId") ShardId shardId,
         List<Member> members,
         List<Member> foundingMembers,
         NodeId preferredLeader,
@@ -35,32 +36,32 @@ public record StreamPlacement(
     }
 
     /** Returns the placement of a new group whose preferred leader is the first of {@code members}. */
-    public static StreamPlacement createFounding(StreamId streamId, List<Member> members) {
-        return new StreamPlacement(streamId, members, members, members.get(0).id(), List.of(), false);
+    public static StreamPlacement createFounding(ShardId shardId, List<Member> members) {
+        return new StreamPlacement(shardId, members, members, members.get(0).id(), List.of(), false);
     }
 
     public StreamPlacement withMembers(GroupPlacement group) {
         return new StreamPlacement(
-                streamId, group.members(), foundingMembers, preferredLeader, group.leavingMembers(), logLost);
+                shardId, group.members(), foundingMembers, preferredLeader, group.leavingMembers(), logLost);
     }
 
     /** Returns the placement after the group's leader has committed the target voters. */
     public StreamPlacement withTargetVotersOnly() {
-        return new StreamPlacement(streamId, listTargetVoters(), List.of(), preferredLeader, List.of(), logLost);
+        return new StreamPlacement(shardId, listTargetVoters(), List.of(), preferredLeader, List.of(), logLost);
     }
 
     public StreamPlacement withPreferredLeader(NodeId leader) {
-        return new StreamPlacement(streamId, members, foundingMembers, leader, leavingMembers, logLost);
+        return new StreamPlacement(shardId, members, foundingMembers, leader, leavingMembers, logLost);
     }
 
     public StreamPlacement withLogLost() {
-        return new StreamPlacement(streamId, members, foundingMembers, preferredLeader, leavingMembers, true);
+        return new StreamPlacement(shardId, members, foundingMembers, preferredLeader, leavingMembers, true);
     }
 
     /** Opens the stream's log on the member {@code nodeId}, as a founder if it is one. */
     public ReplicatedLog openLog(RaftHost host, NodeId nodeId, LogStateMachine stateMachine) {
         boolean founding =
                 foundingMembers.stream().anyMatch(member -> member.id().equals(nodeId));
-        return host.openLog(streamId.value(), founding ? foundingMembers : members, founding, stateMachine);
+        return host.openLog(shardId.value(), founding ? foundingMembers : members, founding, stateMachine);
     }
 }

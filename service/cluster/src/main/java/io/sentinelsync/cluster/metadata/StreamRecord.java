@@ -5,8 +5,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSortedMap;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param history null until a deployment changes the stream in place or is held
  * @param tokenPolicies by revision, the policy for which those rules were deployed, if the rule set's policy has since
  *     changed for other rules. A token must satisfy both. Null if there is none
+ * @param shardCount fixed for the stream's life. It is stored only if it exceeds 1, which requires feature level 6
  */
 public record StreamRecord(
         StreamId id,
@@ -34,12 +38,28 @@ public record StreamRecord(
         boolean sealRequested,
         int bucketFormatVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RulesHistory history,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, TokenPolicy> tokenPolicies) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, TokenPolicy> tokenPolicies,
+
+        @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = SingleShardFilter.class)
+        int shardCount) {
     public static final MetadataTable<StreamRecord> TABLE = new MetadataTable<>("streams", StreamRecord.class);
 
     private static final int BUCKET_FORMAT_VERSION = 1;
 
     private record CompilerInput(String text, Map<String, String> renamedPrefixes, String database) {}
+
+    /** Makes Jackson omit a count of 1, so that such a record keeps the encoding of earlier releases. */
+    static final class SingleShardFilter {
+        @Override
+        public boolean equals(Object count) {
+            return count instanceof Integer value && value == 1;
+        }
+
+        @Override
+        public int hashCode() {
+            return 1;
+        }
+    }
 
     /** The only cache of compiled rules. Its key is the compiler's whole input, so no entry can be stale. */
     private static final Cache<CompilerInput, CompiledRules> COMPILED_RULES =
@@ -48,13 +68,27 @@ public record StreamRecord(
     public StreamRecord {
         // The field is absent in the earliest records.
         bucketFormatVersion = Math.max(1, bucketFormatVersion);
+        shardCount = Math.max(1, shardCount);
         tokenPolicies =
                 tokenPolicies == null || tokenPolicies.isEmpty() ? null : ImmutableSortedMap.copyOf(tokenPolicies);
     }
 
     /** Creates a stream with this release's bucket names. */
     public StreamRecord(StreamId id, String ruleSet, int version, String rulesText, boolean sealRequested) {
-        this(id, ruleSet, version, rulesText, sealRequested, BUCKET_FORMAT_VERSION, null, null);
+        this(id, ruleSet, version, rulesText, sealRequested, BUCKET_FORMAT_VERSION, null, null, 1);
+    }
+
+    /** Returns the stream of {@code shardId}, unless it was deleted or has no such shard. */
+    public static Optional<StreamRecord> findByShard(MetadataView metadata, ShardId shardId) {
+        return metadata.get(TABLE.getKey(shardId.getStreamId()))
+                .filter(stream -> stream.shardCount == shardId.getCount());
+    }
+
+    /** Returns the shards of all streams. */
+    public static List<ShardId> listAllShards(MetadataView metadata) {
+        return metadata.list(TABLE).stream()
+                .flatMap(stream -> stream.listShards().stream())
+                .toList();
     }
 
     /** Returns the stream that has a revision with {@code rulesId}. */
@@ -62,6 +96,41 @@ public record StreamRecord(
         return metadata.list(TABLE).stream()
                 .filter(stream -> stream.findRules(rulesId).isPresent())
                 .findFirst();
+    }
+
+    /** Returns the shards in the order of their indexes. */
+    public List<ShardId> listShards() {
+        return IntStream.range(0, shardCount)
+                .mapToObj(index -> ShardId.of(id, index, shardCount))
+                .toList();
+    }
+
+    /** Returns the shard that holds the buckets of {@code partition}. */
+    public ShardId getShard(int partition) {
+        return ShardId.of(id, Buckets.getShardIndex(partition, shardCount), shardCount);
+    }
+
+    /** Returns the shard of a stream that has one, and throws for any other stream. */
+    @JsonIgnore
+    public ShardId getOnlyShard() {
+        if (shardCount != 1) {
+            throw new IllegalStateException(
+                    "streamId=%s has shardCount=%d, but the caller supports only 1".formatted(id, shardCount));
+        }
+        return id.getOnlyShard();
+    }
+
+    public StreamRecord withShardCount(int newShardCount) {
+        return new StreamRecord(
+                id,
+                ruleSet,
+                version,
+                rulesText,
+                sealRequested,
+                bucketFormatVersion,
+                history,
+                tokenPolicies,
+                newShardCount);
     }
 
     /** Returns the revisions that the stream's log or a checkpoint can name, in ascending order. */
@@ -102,7 +171,8 @@ public record StreamRecord(
     }
 
     public StreamRecord withSealRequested() {
-        return new StreamRecord(id, ruleSet, version, rulesText, true, bucketFormatVersion, history, tokenPolicies);
+        return new StreamRecord(
+                id, ruleSet, version, rulesText, true, bucketFormatVersion, history, tokenPolicies, shardCount);
     }
 
     /** Returns {@link #history}, or the history of a stream that has never changed. */
@@ -130,7 +200,8 @@ public record StreamRecord(
                         sealRequested,
                         bucketFormatVersion,
                         newHistory,
-                        null)
+                        null,
+                        shardCount)
                 .withTokenPolicies(this::findTokenPolicy);
     }
 
@@ -150,6 +221,7 @@ public record StreamRecord(
         for (StreamRules rules : listRules()) {
             policyByRevision.apply(rules.revision()).ifPresent(policy -> policies.put(rules.revision(), policy));
         }
-        return new StreamRecord(id, ruleSet, version, rulesText, sealRequested, bucketFormatVersion, history, policies);
+        return new StreamRecord(
+                id, ruleSet, version, rulesText, sealRequested, bucketFormatVersion, history, policies, shardCount);
     }
 }

@@ -18,7 +18,7 @@ import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.ClusterStateProvider;
 import io.sentinelsync.raft.Member;
@@ -216,7 +216,7 @@ public final class ClusterNode implements AutoCloseable {
             }
             for (Member member : stream.members()) {
                 if (voterIds.contains(member.id())
-                        && !raftHost.hasIntactLog(stream.streamId().value(), member)
+                        && !raftHost.hasIntactLog(stream.shardId().value(), member)
                                 .join()) {
                     voterIds.remove(member.id());
                 }
@@ -311,7 +311,7 @@ public final class ClusterNode implements AutoCloseable {
         @Override
         public boolean isNewGroup(long groupId) {
             return view.get()
-                    .get(StreamPlacement.TABLE.getKey(new StreamId(groupId)))
+                    .get(StreamPlacement.TABLE.getKey(new ShardId(groupId)))
                     .filter(group -> !group.foundingMembers().isEmpty())
                     .isPresent();
         }

@@ -134,7 +134,7 @@ public final class Membership {
                         Remedy: start it with that role. Then wait until the stream has three running members that stay, or run \
                         "sentinel-sync node remove" for this node and start it with the new roles after the removal.\
                         """.formatted(
-                                nodeId, placement.streamId(), Lists.transform(placement.members(), Member::id)));
+                                nodeId, placement.shardId(), Lists.transform(placement.members(), Member::id)));
             }
         }
     }

@@ -77,7 +77,7 @@ final class GroupReconciler {
                                         new MetadataPlacement(placement.listTargetVoters(), List.of())))
                                 .orElse(NOTHING)));
         for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
-            startStep(placement.streamId().value(), log -> reconcileStream(log, placement));
+            startStep(placement.shardId().value(), log -> reconcileStream(log, placement));
         }
     }
 
@@ -117,12 +117,12 @@ final class GroupReconciler {
     }
 
     private CompletableFuture<?> reconcileStream(ReplicatedLog log, StreamPlacement placement) {
-        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(placement.streamId());
+        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(placement.shardId());
         if (log.isLost() && !placement.logLost()) {
             return replaceRecord(key, placement, placement.withLogLost())
                     .thenRun(() -> events.recordEvent(
                             ClusterError.STREAM_LOG_LOST,
-                            placement.streamId(),
+                            placement.shardId().getStreamId(),
                             "Every member has lost the stream's log, so the stream must be rebuilt."));
         }
         Optional<CompletableFuture<?>> voterChange =
@@ -134,7 +134,7 @@ final class GroupReconciler {
         boolean shouldTransfer = log.isFollowerStable(preferred)
                 && health.apply(preferred) == NodeHealth.STABLE
                 && acceptsPlacement(preferred)
-                && recentTransfers.asMap().putIfAbsent(placement.streamId().value(), true) == null;
+                && recentTransfers.asMap().putIfAbsent(placement.shardId().value(), true) == null;
         return shouldTransfer ? log.transferLeadership(preferred) : NOTHING;
     }
 

@@ -1,7 +1,7 @@
 package io.sentinelsync.cluster.placement;
 
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,8 +18,8 @@ final class LeaderPlanner {
     /** A reader counts as this many leaders, so its node leads a stream only if the other candidates lead two each. */
     private static final int READER_LOAD = 2;
 
-    private final Map<StreamId, List<NodeId>> candidates = new TreeMap<>();
-    private final Map<StreamId, NodeId> leaders = new TreeMap<>();
+    private final Map<ShardId, List<NodeId>> candidates = new TreeMap<>();
+    private final Map<ShardId, NodeId> leaders = new TreeMap<>();
 
     private final Function<NodeId, String> zoneOfNode;
     private final List<NodeId> readers;
@@ -30,18 +30,18 @@ final class LeaderPlanner {
     }
 
     /** Adds a stream that may move to {@code streamCandidates}; with no {@code currentLeader} they must not be empty. */
-    void addStream(StreamId streamId, @Nullable NodeId currentLeader, List<NodeId> streamCandidates) {
-        candidates.put(streamId, streamCandidates);
+    void addStream(ShardId shardId, @Nullable NodeId currentLeader, List<NodeId> streamCandidates) {
+        candidates.put(shardId, streamCandidates);
         if (currentLeader != null) {
-            leaders.put(streamId, currentLeader);
+            leaders.put(shardId, currentLeader);
         }
     }
 
-    Map<StreamId, NodeId> planLeaders() {
-        candidates.forEach((streamId, nodes) -> {
-            if (!leaders.containsKey(streamId)) {
+    Map<ShardId, NodeId> planLeaders() {
+        candidates.forEach((shardId, nodes) -> {
+            if (!leaders.containsKey(shardId)) {
                 leaders.put(
-                        streamId,
+                        shardId,
                         Collections.min(
                                 nodes, Comparator.comparing(this::computeLoad).thenComparing(this::countZoneStreams)));
             }
@@ -58,14 +58,14 @@ final class LeaderPlanner {
 
     /** Moves one stream off {@code node}, along a chain of moves from {@code origin} that improves the balance. */
     private boolean moveStreamAway(NodeId node, NodeId origin, Set<NodeId> visited) {
-        Map<NodeId, StreamId> moves =
+        Map<NodeId, ShardId> moves =
                 new TreeMap<>(Comparator.comparing(this::computeLoad).thenComparing(Comparator.naturalOrder()));
-        candidates.forEach((streamId, nodes) -> {
-            if (node.equals(leaders.get(streamId))) {
-                nodes.stream().filter(visited::add).forEach(target -> moves.put(target, streamId));
+        candidates.forEach((shardId, nodes) -> {
+            if (node.equals(leaders.get(shardId))) {
+                nodes.stream().filter(visited::add).forEach(target -> moves.put(target, shardId));
             }
         });
-        for (Map.Entry<NodeId, StreamId> move : moves.entrySet()) {
+        for (Map.Entry<NodeId, ShardId> move : moves.entrySet()) {
             if (improvesBalance(origin, move.getKey()) || moveStreamAway(move.getKey(), origin, visited)) {
                 leaders.put(move.getValue(), move.getKey());
                 return true;

@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ final class MajorityLossDetector {
     private final ClusterClient cluster;
     private final RaftHost raftHost;
     private final EventLog events;
-    private final Map<StreamId, CompletableFuture<?>> runningChecks = new HashMap<>();
+    private final Map<ShardId, CompletableFuture<?>> runningChecks = new HashMap<>();
 
     MajorityLossDetector(ClusterClient cluster, RaftHost raftHost, EventLog events) {
         this.cluster = cluster;
@@ -42,16 +42,16 @@ final class MajorityLossDetector {
             List<Member> remaining = listRemainingMembers(metadata, placement);
             if (!placement.logLost() && remaining.size() < placement.members().size()) {
                 runningChecks.computeIfAbsent(
-                        placement.streamId(),
-                        streamId -> raftHost.hasLostMajority(streamId.value(), remaining)
+                        placement.shardId(),
+                        shardId -> raftHost.hasLostMajority(shardId.value(), remaining)
                                 .thenCompose(
-                                        isLost -> isLost ? markLogLost(streamId, remaining) : completedFuture(null)));
+                                        isLost -> isLost ? markLogLost(shardId, remaining) : completedFuture(null)));
             }
         }
     }
 
-    private CompletableFuture<Void> markLogLost(StreamId streamId, List<Member> probedMembers) {
-        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(streamId);
+    private CompletableFuture<Void> markLogLost(ShardId shardId, List<Member> probedMembers) {
+        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(shardId);
         var isMarked = new AtomicBoolean();
         return cluster.metadata()
                 .update((metadata, changes) -> {
@@ -65,7 +65,7 @@ final class MajorityLossDetector {
                     if (isMarked.get()) {
                         events.recordEvent(
                                 ClusterError.STREAM_LOG_LOST,
-                                streamId,
+                                shardId.getStreamId(),
                                 "At least half of the voters of the stream's log failed and were removed, so the stream must be rebuilt.");
                     }
                 });

@@ -18,6 +18,7 @@ import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
 import java.util.ArrayList;
@@ -133,10 +134,10 @@ final class PlacementPlanner {
         RowDictionary.removeUnusedDictionaries(metadata, changes);
         List<StreamPlacement> placements = new ArrayList<>();
         for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
-            if (metadata.get(StreamRecord.TABLE.getKey(placement.streamId())).isPresent()) {
+            if (StreamRecord.findByShard(metadata, placement.shardId()).isPresent()) {
                 placements.add(placement);
             } else {
-                changes.remove(StreamPlacement.TABLE.getKey(placement.streamId()));
+                changes.remove(StreamPlacement.TABLE.getKey(placement.shardId()));
             }
         }
         return placements;
@@ -145,12 +146,12 @@ final class PlacementPlanner {
     /** Updates {@code placements} in place. */
     private void planStreamGroups(List<StreamPlacement> placements, MemberPlanner planner) {
         placements.replaceAll(placement -> placement.withMembers(planner.repairGroup(placement)));
-        for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
-            if (metadata.get(StreamPlacement.TABLE.getKey(stream.id())).isEmpty()) {
+        for (ShardId shardId : StreamRecord.listAllShards(metadata)) {
+            if (metadata.get(StreamPlacement.TABLE.getKey(shardId)).isEmpty()) {
                 List<Member> founders = planner.repairGroup(new MemberPlanner.Plan(List.of(), List.of()))
                         .members();
                 if (!founders.isEmpty()) {
-                    placements.add(StreamPlacement.createFounding(stream.id(), founders));
+                    placements.add(StreamPlacement.createFounding(shardId, founders));
                 }
             }
         }
@@ -177,27 +178,27 @@ final class PlacementPlanner {
             List<NodeId> active = preferMatching(
                     voters, id -> nodes.containsKey(id) && nodes.get(id).acceptsPlacement());
             Predicate<NodeId> isStable = id -> health.apply(id) == NodeHealth.STABLE;
-            boolean isNew = metadata.get(StreamPlacement.TABLE.getKey(placement.streamId()))
+            boolean isNew = metadata.get(StreamPlacement.TABLE.getKey(placement.shardId()))
                     .isEmpty();
             // A briefly unreachable node stays preferred: moving its streams twice would cost a second interruption.
             if (!isNew && active.contains(placement.preferredLeader())) {
                 planner.addStream(
-                        placement.streamId(),
+                        placement.shardId(),
                         placement.preferredLeader(),
                         active.stream().filter(isStable).toList());
             } else {
                 planner.addStream(
-                        placement.streamId(),
+                        placement.shardId(),
                         null,
                         preferMatching(
                                 preferMatching(active, id -> health.apply(id).isReachable()), isStable));
             }
         }
-        Map<StreamId, NodeId> leaders = planner.planLeaders();
+        Map<ShardId, NodeId> leaders = planner.planLeaders();
         for (StreamPlacement placement : placements) {
             putIfChanged(
-                    StreamPlacement.TABLE.getKey(placement.streamId()),
-                    placement.withPreferredLeader(requireNonNull(leaders.get(placement.streamId()))));
+                    StreamPlacement.TABLE.getKey(placement.shardId()),
+                    placement.withPreferredLeader(requireNonNull(leaders.get(placement.shardId()))));
         }
     }
 

@@ -21,6 +21,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.LogStateMachine;
 import io.sentinelsync.raft.Member;
@@ -45,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterNodeTest {
     private static final MetadataKey<Integer> COUNTER = new MetadataKey<>("counter", Integer.class);
-    private static final StreamId STREAM_ID = new StreamId(1L << 44);
+    private static final ShardId STREAM_ID = new ShardId(1L << 44);
 
     @TempDir
     Path directory;
@@ -312,7 +313,8 @@ class ClusterNodeTest {
                 .toList();
         metadata.update((metadataView, changes) -> {
                     changes.put(
-                            StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false));
+                            StreamRecord.TABLE.getKey(STREAM_ID),
+                            new StreamRecord(STREAM_ID.getStreamId(), "default", 1, "", false));
                     changes.put(
                             StreamPlacement.TABLE.getKey(STREAM_ID),
                             StreamPlacement.createFounding(STREAM_ID, members));

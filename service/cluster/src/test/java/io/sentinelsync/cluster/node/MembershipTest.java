@@ -14,7 +14,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.Member;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -111,9 +111,9 @@ class MembershipTest {
     }
 
     private void placeStream(List<Member> members) {
-        var streamId = new StreamId(1);
+        var shardId = new ShardId(1);
         var changes = new MetadataChanges();
-        changes.put(StreamPlacement.TABLE.getKey(streamId), StreamPlacement.createFounding(streamId, members));
+        changes.put(StreamPlacement.TABLE.getKey(shardId), StreamPlacement.createFounding(shardId, members));
         metadata = metadata.applyChanges(metadata.getVersion() + 1, changes);
     }
 

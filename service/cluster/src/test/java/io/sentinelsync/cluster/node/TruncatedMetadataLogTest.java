@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Directories;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,8 +49,8 @@ class TruncatedMetadataLogTest {
 
     @Test
     void soleVoterRefusesLogThatEndsBeforeItsCopyUntilCopyIsDeleted(@TempDir Path directory) throws IOException {
-        var streamId = new StreamId(1);
-        MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(streamId);
+        var shardId = new ShardId(1);
+        MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(shardId);
         try (var cluster = TestCluster.start(directory, 1)) {
             Path dataDirectory = cluster.getDataDirectory(0);
             Path logDirectory = dataDirectory.resolve("raft");
@@ -64,7 +64,8 @@ class TruncatedMetadataLogTest {
             cluster.getNode(0)
                     .getClient()
                     .metadata()
-                    .update((view, changes) -> changes.put(key, new StreamRecord(streamId, "default", 1, "", false)))
+                    .update((view, changes) ->
+                            changes.put(key, new StreamRecord(shardId.getStreamId(), "default", 1, "", false)))
                     .join();
             cluster.stopNodes(0);
             Directories.deleteIfExists(logDirectory);

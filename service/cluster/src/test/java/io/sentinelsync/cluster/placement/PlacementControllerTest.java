@@ -323,7 +323,7 @@ class PlacementControllerTest {
         ClusterNode node = cluster.getNode(index);
         node.getClient().metadata().subscribe(metadataView -> {
             for (StreamPlacement placement : metadataView.list(StreamPlacement.TABLE)) {
-                long groupId = placement.streamId().value();
+                long groupId = placement.shardId().value();
                 if (!placement.hasMember(node.getClient().nodeId())) {
                     node.getRaftHost().deleteLog(groupId);
                 } else if (node.getRaftHost().findLog(groupId).isEmpty()) {

@@ -15,6 +15,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -195,7 +196,7 @@ class PlacementPlannerTest {
         createCluster(3);
         applyUpdate(changes -> changes.remove(StreamRecord.TABLE.getKey(new StreamId(1))));
         runUntilSettled();
-        assertThat(listPlacements()).map(StreamPlacement::streamId).hasSize(11).doesNotContain(new StreamId(1));
+        assertThat(listPlacements()).map(StreamPlacement::shardId).hasSize(11).doesNotContain(new ShardId(1));
     }
 
     private void createCluster(int nodeCount) {
@@ -256,7 +257,7 @@ class PlacementPlannerTest {
                                 List.of()));
                 for (StreamPlacement placement : listPlacements()) {
                     movedMemberCount += placement.leavingMembers().size();
-                    changes.put(StreamPlacement.TABLE.getKey(placement.streamId()), placement.withTargetVotersOnly());
+                    changes.put(StreamPlacement.TABLE.getKey(placement.shardId()), placement.withTargetVotersOnly());
                 }
             });
         }

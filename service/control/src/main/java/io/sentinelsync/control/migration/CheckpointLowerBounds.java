@@ -4,7 +4,7 @@ import io.sentinelsync.cluster.metadata.DeletedCheckpoints;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import java.util.List;
@@ -24,10 +24,11 @@ final class CheckpointLowerBounds {
     static void recordDeletion(MetadataView metadata, Set<StreamRecord> deletedStreams, MetadataChanges changes) {
         if (!replaceEpochIfNoLogRemains(metadata, deletedStreams, changes)) {
 
-            List<StreamId> streamIds =
-                    deletedStreams.stream().map(StreamRecord::id).toList();
+            List<ShardId> shardIds = deletedStreams.stream()
+                    .flatMap(stream -> stream.listShards().stream())
+                    .toList();
             DeletedCheckpoints.raiseHighestId(
-                    SentinelEpoch.fenceStreams(streamIds, metadata, changes), metadata, changes);
+                    SentinelEpoch.fenceStreams(shardIds, metadata, changes), metadata, changes);
         }
     }
 

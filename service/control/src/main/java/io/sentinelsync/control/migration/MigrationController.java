@@ -116,7 +116,7 @@ public final class MigrationController implements AutoCloseable {
 
     /** Returns 0 if the stream has no leader, which must not delay the rebuild after a loss. */
     private int readPublishedRevision(StreamId streamId) {
-        return feeds.readLatestHead(streamId)
+        return feeds.readLatestHead(streamId.getOnlyShard())
                 .thenApply(head -> head.rules().published())
                 .exceptionally(failure -> 0)
                 .completeOnTimeout(0, 4 * TICK_MILLIS, TimeUnit.MILLISECONDS)
@@ -187,11 +187,11 @@ public final class MigrationController implements AutoCloseable {
             return new StreamHealth(false, false, isLost, OptionalLong.empty());
         }
         var replicator = new ReplicatorClient(cluster);
-        StreamStatus status = replicator.getStatus(stream.id()).join();
-        boolean isBlocked =
-                (status.state() == StreamState.STALLED && BLOCKING_REASON_CODES.contains(status.reasonCode()))
-                        || (status.leader() == null
-                                && replicator.lacksDiskSpace(stream.id()).join());
+        StreamStatus status = replicator.getStatus(stream.getOnlyShard()).join();
+        boolean isBlocked = (status.state() == StreamState.STALLED
+                        && BLOCKING_REASON_CODES.contains(status.reasonCode()))
+                || (status.leader() == null
+                        && replicator.lacksDiskSpace(stream.getOnlyShard()).join());
         return new StreamHealth(
                 status.state() == StreamState.STREAMING
                         && status.checkpointId() > 0
@@ -204,13 +204,14 @@ public final class MigrationController implements AutoCloseable {
     private OptionalLong fenceLostStream(StreamId streamId) {
 
         MetadataView fenced = cluster.metadata()
-                .update((metadataView, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes))
+                .update((metadataView, changes) ->
+                        SentinelEpoch.fenceStreams(List.of(streamId.getOnlyShard()), metadataView, changes))
                 .join();
-        return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId);
+        return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId.getOnlyShard());
     }
 
     private OptionalLong readFinalCheckpointId(StreamId streamId) {
-        StreamHead head = feeds.readLatestHead(streamId).join();
+        StreamHead head = feeds.readLatestHead(streamId.getOnlyShard()).join();
         return head.state() == StreamState.RETIRED ? OptionalLong.of(head.checkpointId()) : OptionalLong.empty();
     }
 }

@@ -126,14 +126,14 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             return decideMigration("The stream has used up its revision numbers, and a new stream starts at 0.");
         }
         var replicator = new ReplicatorClient(cluster);
-        StreamStatus status = replicator.getStatus(active.id()).join();
+        StreamStatus status = replicator.getStatus(active.id().getOnlyShard()).join();
         if (status.state() == StreamState.STALLED) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
         }
         if (status.checkpointId() == 0) {
             return decideMigration("The stream has not completed its first snapshot.");
         }
-        StreamHead head = feeds.readLatestHead(active.id()).join();
+        StreamHead head = feeds.readLatestHead(active.id().getOnlyShard()).join();
         StreamRules next = createRevision(active, rulesText);
         // The holds compare with what clients have, which precedes the latest rules while another change is in
         // progress.
@@ -162,8 +162,12 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                 ? List.of()
                 : preview.listHoldReasons(
                         new UserSampler(cluster).sampleConnectedOrRecentUsers(active.ruleSet()),
-                        new StoredBucketContents(storage, () -> ReadPoint.atCheckpoint(active.id(), head)),
-                        () -> replicator.estimateRowCounts(active.id()).join());
+                        new StoredBucketContents(
+                                storage,
+                                () -> ReadPoint.atCheckpoint(active.id().getOnlyShard(), head)),
+                        () -> replicator
+                                .estimateRowCounts(active.id().getOnlyShard())
+                                .join());
         if (!isDryRun && holdReasons.isEmpty()) {
             enablePostImages(scope.after());
         }
@@ -216,7 +220,11 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
     private CollectionSize estimateSize(String collection, SyncRules rules) {
         Chunk sample = source.readChunk(
-                SourceReader.READER_ID, collection, KeyRange.ALL, new BsonDocument(), SAMPLE_DOCUMENT_COUNT);
+                SourceReader.READER_ID.getStreamId(),
+                collection,
+                KeyRange.ALL,
+                new BsonDocument(),
+                SAMPLE_DOCUMENT_COUNT);
         int sampleCount = sample.documents().size();
         long documentCount = sample.remainingRange() == null
                 ? sampleCount

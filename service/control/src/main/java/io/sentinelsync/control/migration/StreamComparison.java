@@ -42,8 +42,8 @@ public final class StreamComparison {
         CompiledRules activeRules = active.compileRules(findPublishedRules(active), database);
         CompiledRules candidateRules = candidate.compileRules(candidate.getLatestRules(), database);
         var replicator = new ReplicatorClient(cluster);
-        var activeCounts = replicator.estimateRowCounts(active.id());
-        var candidateCounts = replicator.estimateRowCounts(candidate.id());
+        var activeCounts = replicator.estimateRowCounts(active.id().getOnlyShard());
+        var candidateCounts = replicator.estimateRowCounts(candidate.id().getOnlyShard());
         List<String> reasons = RowLosses.describeLosses(
                 new RowLosses.Version(activeRules, activeCounts.join()),
                 new RowLosses.Version(candidateRules, candidateCounts.join()));
@@ -61,8 +61,10 @@ public final class StreamComparison {
     private StreamRules findPublishedRules(StreamRecord stream) {
         return stream.listRules().size() == 1
                 ? stream.getLatestRules()
-                : stream.findRevision(
-                                feeds.readLatestHead(stream.id()).join().rules().published())
+                : stream.findRevision(feeds.readLatestHead(stream.getOnlyShard())
+                                .join()
+                                .rules()
+                                .published())
                         .orElse(stream.getLatestRules());
     }
 
@@ -71,7 +73,8 @@ public final class StreamComparison {
                 storage,
                 Suppliers.memoizeWithExpiration(
                         () -> ReadPoint.atCheckpoint(
-                                stream.id(), feeds.readLatestHead(stream.id()).join()),
+                                stream.getOnlyShard(),
+                                feeds.readLatestHead(stream.getOnlyShard()).join()),
                         READ_POINT_LIFETIME));
     }
 }

@@ -14,7 +14,7 @@ enum StreamLoss {
     LOG;
 
     static StreamLoss readFrom(MetadataView metadata, StreamId streamId) {
-        if (metadata.get(StreamPlacement.TABLE.getKey(streamId))
+        if (metadata.get(StreamPlacement.TABLE.getKey(streamId.getOnlyShard()))
                 .filter(StreamPlacement::logLost)
                 .isPresent()) {
             return LOG;

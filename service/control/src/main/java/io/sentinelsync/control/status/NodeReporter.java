@@ -148,7 +148,7 @@ public final class NodeReporter implements AutoCloseable {
         // A lost log never catches up, and can stay until the operator ends its migration.
         metadata.list(StreamPlacement.TABLE).stream()
                 .filter(placement -> !placement.logLost())
-                .forEach(placement -> placements.put(placement.streamId().value(), placement));
+                .forEach(placement -> placements.put(placement.shardId().value(), placement));
         return (int) placements.entrySet().stream()
                 .filter(group -> group.getValue().hasMember(cluster.nodeId()))
                 .filter(group -> raftHost.findLog(group.getKey())

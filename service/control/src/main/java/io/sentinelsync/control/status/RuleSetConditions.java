@@ -41,7 +41,7 @@ final class RuleSetConditions {
                                             state.tokenPolicy().formatSettings()))));
             if (candidatePermille > 0
                     && !state.promotesCandidate()
-                    && metadata.get(StreamPlacement.TABLE.getKey(active.id()))
+                    && metadata.get(StreamPlacement.TABLE.getKey(active.getOnlyShard()))
                             .filter(StreamPlacement::logLost)
                             .isPresent()) {
                 conditions.add(

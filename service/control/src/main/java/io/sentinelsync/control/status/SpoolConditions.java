@@ -112,7 +112,7 @@ final class SpoolConditions {
 
     private static Stream<SpoolStatus.Backlog> findBacklog(SpoolStatus spool, StreamStatus stream) {
         return spool.backlogs().stream()
-                .filter(backlog -> backlog.streamId().equals(stream.id()) && backlog.counter() > 0);
+                .filter(backlog -> backlog.shardId().equals(stream.id()) && backlog.counter() > 0);
     }
 
     private static long countHealthyReaders(List<SpoolView> spools) {

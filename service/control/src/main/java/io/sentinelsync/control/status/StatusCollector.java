@@ -68,7 +68,7 @@ public final class StatusCollector {
         MetadataView metadata = latestMetadata.orElseGet(cluster.metadata()::getView);
         var replicator = new ReplicatorClient(cluster);
         Map<StreamRecord, CompletableFuture<StreamStatus>> statuses =
-                Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.id()));
+                Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.getOnlyShard()));
         CompletableFuture<StorageStatus> storageStatus = storage.readStatus();
         CompletableFuture<List<LoadSample>> load = loadArchive.collectSamples(LoadConditions.SAMPLE_COUNT);
         CompletableFuture<List<SpoolView>> spools = collectSpools(metadata);
@@ -205,7 +205,7 @@ public final class StatusCollector {
                 .orElse(null);
         return new StreamView(
                 status,
-                metadata.get(StreamPlacement.TABLE.getKey(stream.id())).stream()
+                metadata.get(StreamPlacement.TABLE.getKey(stream.getOnlyShard())).stream()
                         .flatMap(placement -> placement.members().stream())
                         .map(Member::id)
                         .toList(),

@@ -71,7 +71,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
             throw new IllegalStateException("Only change events need the sentinel epoch");
         };
         evaluator = new DocumentEvaluator(rules::evaluateDocument, unusedEpoch, unusedEpoch);
-        followedHead = feeds.readLatestHead(streamId).join();
+        followedHead = feeds.readLatestHead(streamId.getOnlyShard()).join();
         initialRevisions = followedHead.rules();
         if (followedHead.state() != StreamState.STREAMING) {
             throw new ServiceException(
@@ -81,7 +81,7 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
         }
         var partitions = new BitSet();
         partitions.set(0, Buckets.PARTITION_COUNT);
-        feed = feeds.subscribePartitions(streamId, partitions, followedHead.position(), this);
+        feed = feeds.subscribePartitions(streamId.getOnlyShard(), partitions, followedHead.position(), this);
     }
 
     /**

@@ -123,7 +123,7 @@ public final class VerificationService implements AutoCloseable {
         try (var matcher = new RowMatcher(resources, scratchDirectory);
                 var comparison = new SourceComparison(source, feeds, stream.id(), rules, matcher)) {
             // The comparison itself detects a change that starts later.
-            if (feeds.readLatestHead(stream.id()).join().rules().published()
+            if (feeds.readLatestHead(stream.getOnlyShard()).join().rules().published()
                     != stream.getLatestRules().revision()) {
                 throw new ServiceException(
                         VerificationError.VERIFICATION_NOT_POSSIBLE,
@@ -141,7 +141,7 @@ public final class VerificationService implements AutoCloseable {
 
     private void compareReplicas(StreamId streamId, Findings findings, Consumer<RowPage.Row> rowConsumer)
             throws InterruptedException {
-        var verifier = new ReplicaVerifier(cluster, feeds, streamId, new ReplicaVerifier.Listener() {
+        var verifier = new ReplicaVerifier(cluster, feeds, streamId.getOnlyShard(), new ReplicaVerifier.Listener() {
             @Override
             public void onRows(List<RowPage.Row> rows) {
                 rows.forEach(rowConsumer);

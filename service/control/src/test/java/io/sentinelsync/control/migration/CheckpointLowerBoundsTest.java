@@ -25,7 +25,7 @@ class CheckpointLowerBoundsTest {
 
         metadata.update(first::removeFrom);
         assertThat(SentinelEpoch.readFrom(metadata.getView()))
-                .isEqualTo(EPOCH.addFence(first.active().id()));
+                .isEqualTo(EPOCH.addFence(first.active().id().getOnlyShard()));
         assertThat(DeletedCheckpoints.readHighestId(metadata.getView()))
                 .isEqualTo(CheckpointIds.fromCounter(EPOCH.ceiling()));
 
@@ -45,7 +45,7 @@ class CheckpointLowerBoundsTest {
         StreamId lostId = state.active().id();
         metadata.update((metadataView, changes) -> changes.put(
                 StreamPlacement.TABLE.getKey(lostId),
-                new StreamPlacement(lostId, List.of(), List.of(), null, List.of(), true)));
+                new StreamPlacement(lostId.getOnlyShard(), List.of(), List.of(), null, List.of(), true)));
         metadata.update(migrating::writeTo);
 
         assertThat(SentinelEpoch.readFrom(metadata.getView()).firstCounter()).isGreaterThan(EPOCH.ceiling());

@@ -36,7 +36,12 @@ class RuleSetConditionsTest {
                     changes.put(
                             StreamPlacement.TABLE.getKey(active.id()),
                             new StreamPlacement(
-                                    active.id(), List.of(), List.of(), new NodeId("node-1"), List.of(), isLost));
+                                    active.id().getOnlyShard(),
+                                    List.of(),
+                                    List.of(),
+                                    new NodeId("node-1"),
+                                    List.of(),
+                                    isLost));
                     changes.put(
                             Migration.TABLE.getKey("north"),
                             new Migration(permille, false, false, new Migration.Pace(1, 1), null));

@@ -81,7 +81,7 @@ class SpoolConditionsTest {
 
     /** The spool holds {@code first} to {@code end}, and grows by one byte a second unless {@code seconds} is null. */
     private static SpoolView createSpool(boolean isReaderHealthy, long counter, Long seconds, long first, long end) {
-        var backlog = new Backlog(STREAM_ID, counter, first <= counter, 0, seconds);
+        var backlog = new Backlog(STREAM_ID.getOnlyShard(), counter, first <= counter, 0, seconds);
         return new SpoolView(
                 new NodeId("node-1"),
                 new SpoolStatus(

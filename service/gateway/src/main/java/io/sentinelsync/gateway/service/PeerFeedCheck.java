@@ -135,7 +135,7 @@ final class PeerFeedCheck {
     }
 
     private boolean hasUnreachableMember(MetadataView metadata, StreamId streamId) {
-        return metadata.get(StreamPlacement.TABLE.getKey(streamId)).stream()
+        return metadata.get(StreamPlacement.TABLE.getKey(streamId.getOnlyShard())).stream()
                 .flatMap(placement -> metadata.list(NodeRecord.TABLE).stream()
                         .map(NodeRecord::id)
                         .filter(placement::hasMember))
@@ -151,7 +151,7 @@ final class PeerFeedCheck {
         return query.lostStreams().stream()
                 .filter(streamId -> liveness.getOrDefault(streamId, false))
                 .findFirst()
-                .map(streamId -> feeds.readLatestHead(streamId).thenApply(head -> true))
+                .map(streamId -> feeds.readLatestHead(streamId.getOnlyShard()).thenApply(head -> true))
                 .orElseGet(() -> completedFuture(false));
     }
 }

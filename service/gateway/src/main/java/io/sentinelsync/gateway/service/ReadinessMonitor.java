@@ -58,7 +58,7 @@ final class ReadinessMonitor {
         peerReadinessCheck = new PeerReadinessCheck(cluster, transport.connections()::isAvailable);
         streamIsolationDetector =
                 new IsolationDetector(() -> CompletableFuture.allOf(collectFeedLiveness().keySet().stream()
-                        .map(feeds::readLatestHead)
+                        .map(streamId -> feeds.readLatestHead(streamId.getOnlyShard()))
                         .toArray(CompletableFuture<?>[]::new)));
         updateReadiness(false);
     }

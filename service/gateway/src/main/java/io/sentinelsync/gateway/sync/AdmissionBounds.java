@@ -54,7 +54,7 @@ final class AdmissionBounds {
         for (StreamId streamId : routing.getPossibleStreams(userKey)) {
             CompletableFuture<Long> read = environment
                     .feeds()
-                    .readLatestHead(streamId)
+                    .readLatestHead(streamId.getOnlyShard())
                     .thenCompose(head -> {
                         heads.put(streamId, head);
                         return readStreamBound(routing.name(), head);

@@ -222,7 +222,7 @@ final class CheckpointRequests {
         }
         for (StreamId streamId : listAwaitedUnroutedStreams(request)) {
             if (!router.isFenced(streamId) && fenceUpdate.isDone()) {
-                fenceUpdate = environment.sentinel().fenceStream(streamId);
+                fenceUpdate = environment.sentinel().fenceStream(streamId.getOnlyShard());
             }
         }
     }
@@ -324,7 +324,11 @@ final class CheckpointRequests {
                 Collections.addAll(candidates, observed.lowerEndpoint(), observed.upperEndpoint());
             } else if (isBypassed(streamId, request)) {
                 lowerBound = Math.max(
-                        lowerBound, request.epoch.findMaxCheckpointId(streamId).orElseThrow() + 1);
+                        lowerBound,
+                        request.epoch
+                                        .findMaxCheckpointId(streamId.getOnlyShard())
+                                        .orElseThrow()
+                                + 1);
             } else if (isExempt(streamId, request)) {
                 lowerBound =
                         Math.max(lowerBound, router.getView(streamId).getHead().checkpointId() + 1);
@@ -359,6 +363,6 @@ final class CheckpointRequests {
 
     private boolean isBypassed(StreamId streamId, PendingRequest request) {
         return !streamId.equals(getRoutedStream(request))
-                && request.epoch.findMaxCheckpointId(streamId).isPresent();
+                && request.epoch.findMaxCheckpointId(streamId.getOnlyShard()).isPresent();
     }
 }

@@ -49,7 +49,9 @@ final class PageReadQueue {
                 session.isConfirmationDue() ? ReadClass.CONFIRMATION : downloadClass, ignored -> new ReadQueue());
         if (isCacheable(first)) {
             var key = new PageCache.Key(
-                    point.streamId(), requireNonNull(first.findCanonicalRange()), first.getAnnouncedLastOpId());
+                    point.shardId().getStreamId(),
+                    requireNonNull(first.findCanonicalRange()),
+                    first.getAnnouncedLastOpId());
             return environment
                     .pageCache()
                     .getPage(

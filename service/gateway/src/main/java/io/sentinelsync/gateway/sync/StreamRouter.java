@@ -134,7 +134,8 @@ final class StreamRouter {
      * stream has followed. Only a leader of feature level 5 publishes above a fence without a check. The lifted fence stays in the metadata.
      */
     boolean mayHaveBypassed(Session session, StreamView routedView) {
-        StreamFence fence = epoch.findFence(routedView.getStreamId()).orElse(null);
+        StreamFence fence =
+                epoch.findFence(routedView.getStreamId().getOnlyShard()).orElse(null);
         if (fence == null || areLiftsChecked) {
             return false;
         }
@@ -184,7 +185,7 @@ final class StreamRouter {
 
     /** Returns whether {@code streamId} has a fence according to this node's copy of the metadata, which can be stale. */
     boolean isFenced(StreamId streamId) {
-        return epoch.findMaxCheckpointId(streamId).isPresent();
+        return epoch.findMaxCheckpointId(streamId.getOnlyShard()).isPresent();
     }
 
     boolean isMisrouted(Session session) {

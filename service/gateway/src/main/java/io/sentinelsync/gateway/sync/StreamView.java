@@ -79,7 +79,7 @@ final class StreamView implements BucketListener {
         this.loader =
                 new BucketLoader(environment.storage(), bucketBudget, scheduler, environment.readFailureListener());
         this.resolvers = new StreamResolvers(environment.rulesCompiler(), scheduler, this::scheduleCheckpointWaiters);
-        this.feed = environment.feeds().subscribeBuckets(streamId, scheduler, this);
+        this.feed = environment.feeds().subscribeBuckets(streamId.getOnlyShard(), scheduler, this);
     }
 
     StreamId getStreamId() {
@@ -308,10 +308,11 @@ final class StreamView implements BucketListener {
     private void loadBuckets(List<BucketState> bucketsToLoad) {
         if (head.hasIncompleteSnapshot() || head.lastOpId() <= head.checkpointId()) {
             // A snapshot's operations are not needed, because it ends with a gap.
-            loader.loadBuckets(ReadPoint.atCheckpoint(streamId, head), bucketsToLoad);
+            loader.loadBuckets(ReadPoint.atCheckpoint(streamId.getOnlyShard(), head), bucketsToLoad);
         } else {
             bucketsToLoad.forEach(bucket -> unpublishedBuckets.put(bucket, head.lastOpId()));
-            loader.loadBuckets(new ReadPoint(streamId, head.position().index(), head.lastOpId()), bucketsToLoad);
+            loader.loadBuckets(
+                    new ReadPoint(streamId.getOnlyShard(), head.position().index(), head.lastOpId()), bucketsToLoad);
         }
     }
 

@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.sentinel.CheckpointIds;
@@ -227,7 +228,8 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     @Override
-    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
+    public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
+        StreamId streamId = shardId.getStreamId();
         return callRemotely(() -> {
             headReadActions.forEach(Runnable::run);
             headReadActions.clear();
@@ -237,7 +239,8 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     @Override
-    public synchronized BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+    public synchronized BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
+        StreamId streamId = shardId.getStreamId();
         var environment = new InMemoryBucketFeed.Environment() {
             @Override
             public List<FeedEntry> getLog() {
@@ -263,7 +266,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
                 return isReachable && areFeedsLive;
             }
         };
-        var feed = new InMemoryBucketFeed(streamId, environment, random, listener);
+        var feed = new InMemoryBucketFeed(shardId, environment, random, listener);
         feeds.add(feed);
         feed.signalEntries();
         return feed;
@@ -272,7 +275,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public synchronized CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
         return readStorage(() -> buckets.stream()
-                .map(bucket -> streams.get(point.streamId()).readSummary(point, bucket))
+                .map(bucket -> streams.get(point.shardId()).readSummary(point, bucket))
                 .toList());
     }
 
@@ -281,7 +284,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
             ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         ranges.forEach(range -> pageReadsByBucket.add(range.bucket()));
         return readStorage(() -> ranges.stream()
-                .map(range -> streams.get(point.streamId()).readPage(point, range, maxPageOperations, drawFault()))
+                .map(range -> streams.get(point.shardId()).readPage(point, range, maxPageOperations, drawFault()))
                 .toList());
     }
 
@@ -304,11 +307,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(StreamId streamId) {
+    public CompletableFuture<?> fenceStream(ShardId shardId) {
         return callRemotely(() -> update((current, changes) -> {
             SentinelEpoch epoch = createEpoch(current);
-            if (epoch.findMaxCheckpointId(streamId).isEmpty()) {
-                changes.put(SentinelEpoch.KEY, epoch.addFence(streamId));
+            if (epoch.findMaxCheckpointId(shardId).isEmpty()) {
+                changes.put(SentinelEpoch.KEY, epoch.addFence(shardId));
             }
         }));
     }
@@ -364,17 +367,17 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     @Override
     public PartitionFeed subscribePartitions(
-            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
+            ShardId shardId, BitSet partitions, LogPosition after, PartitionListener listener) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public void reportProgress(StreamId streamId, StorageProgress progress) {
+    public void reportProgress(ShardId shardId, StorageProgress progress) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public void requestBarrier(StreamId streamId, long nonce) {
+    public void requestBarrier(ShardId shardId, long nonce) {
         throw new UnsupportedOperationException();
     }
 

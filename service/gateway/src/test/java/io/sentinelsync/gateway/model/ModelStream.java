@@ -244,10 +244,11 @@ public final class ModelStream {
     /** Lifts a fence below {@code bumpId}, and returns whether that bump may be a checkpoint. */
     private boolean passFence(long bumpId) {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
-        if (bumpId > epoch.findMaxCheckpointId(id).orElse(Long.MAX_VALUE)) {
+        if (bumpId > epoch.findMaxCheckpointId(id.getOnlyShard()).orElse(Long.MAX_VALUE)) {
             lastBumpIdBeforeLift = source.getLastCheckpointId();
             metadata.update((metadataView, changes) -> changes.put(
-                    SentinelEpoch.KEY, epoch.liftFence(epoch.findFence(id).orElseThrow())));
+                    SentinelEpoch.KEY,
+                    epoch.liftFence(epoch.findFence(id.getOnlyShard()).orElseThrow())));
         }
         return bumpId > lastBumpIdBeforeLift;
     }

@@ -86,7 +86,7 @@ class LookupBudgetTest {
             requestedBytes.addAndGet((int) arguments[2]);
             return new CompletableFuture<>();
         });
-        ReadPoint point = ReadPoint.atCheckpoint(simulation.firstStream.getId(), StreamHead.INITIAL);
+        ReadPoint point = ReadPoint.atCheckpoint(simulation.firstStream.getId().getOnlyShard(), StreamHead.INITIAL);
 
         for (int index = 0; index < 100; index++) {
             Futures.ignoreResult(

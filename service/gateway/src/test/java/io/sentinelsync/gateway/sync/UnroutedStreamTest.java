@@ -320,11 +320,12 @@ class UnroutedStreamTest {
     }
 
     private void setAndLiftFence(ModelStream stream) {
-        CompletableFuture<?> fenceUpdate = cluster.fenceStream(stream.getId());
+        CompletableFuture<?> fenceUpdate = cluster.fenceStream(stream.getId().getOnlyShard());
         simulation.deliverMessages();
         assertThat(fenceUpdate).isCompleted();
         publishOn(stream);
-        assertThat(SentinelEpoch.readFrom(cluster.getView()).findFence(stream.getId()))
+        assertThat(SentinelEpoch.readFrom(cluster.getView())
+                        .findFence(stream.getId().getOnlyShard()))
                 .map(StreamFence::lifted)
                 .contains(true);
     }

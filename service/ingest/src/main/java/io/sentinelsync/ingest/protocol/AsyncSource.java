@@ -1,6 +1,6 @@
 package io.sentinelsync.ingest.protocol;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
@@ -13,7 +13,7 @@ public interface AsyncSource {
     CompletableFuture<?> checkCollections(CollectionFilter filter);
 
     /** A cursor of {@link SourceReader#READER_ID} continues after a discontinuity, whatever the state of the collections. */
-    CompletableFuture<AsyncCursor> openCursor(StreamId owner, CollectionFilter filter, @Nullable ResumeToken token);
+    CompletableFuture<AsyncCursor> openCursor(ShardId owner, CollectionFilter filter, @Nullable ResumeToken token);
 
     /** Requests a bump with a barrier that belongs to no stream. Requests merge, so they do not accumulate. */
     void requestBump();

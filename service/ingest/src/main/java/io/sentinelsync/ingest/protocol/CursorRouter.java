@@ -9,6 +9,7 @@ import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.SilenceReport;
@@ -40,7 +41,7 @@ public final class CursorRouter {
     /** If the stream reopens a cursor on the spools that has not advanced for this long, it asks about their readers. */
     private static final long SILENCE_NANOS = FailureTimeouts.scaleMillis(1000).toNanos();
 
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final StreamId rulesId;
     private final CollectionFilter filter;
     private final AsyncSource source;
@@ -66,12 +67,12 @@ public final class CursorRouter {
 
     /** {@code rulesId} selects the spools' filter. A spool that does not know it yet refuses the cursor's requests. */
     public CursorRouter(
-            StreamId streamId,
+            ShardId shardId,
             StreamId rulesId,
             CollectionFilter filter,
             AsyncSource source,
             IngestEnvironment environment) {
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.rulesId = rulesId;
         this.filter = filter;
         this.source = source;
@@ -143,7 +144,7 @@ public final class CursorRouter {
     }
 
     private CompletableFuture<AsyncCursor> openDirectCursor(@Nullable ResumePoint start) {
-        return source.openCursor(streamId, filter, start == null ? null : start.token())
+        return source.openCursor(shardId, filter, start == null ? null : start.token())
                 .thenApply(cursor -> new DirectCursor(cursor, start == null ? null : start.sentinel()));
     }
 
@@ -171,7 +172,7 @@ public final class CursorRouter {
                 answer. Clients stay at the last checkpoint. Remedy: start those nodes or repair their disks. The stream \
                 re-snapshots once they have been unreachable for cluster.replacement_timeout, or at `stream resnapshot` for \
                 streamId=%s.\
-                """.formatted(position.counter(), cause.getCode(), awaited, streamId),
+                """.formatted(position.counter(), cause.getCode(), awaited, shardId),
                         cause);
     }
 
@@ -182,7 +183,7 @@ public final class CursorRouter {
 
     /** Lets the spools purge the events before {@code committed}, which is null if the stream needs no past events. */
     public void reportPosition(@Nullable SentinelId committed) {
-        var position = new StreamPosition(streamId, committed == null ? Long.MAX_VALUE : committed.counter());
+        var position = new StreamPosition(shardId, committed == null ? Long.MAX_VALUE : committed.counter());
         for (NodeId node : environment.listSpools()) {
             Futures.ignoreResult(
                     environment.callNode(node, SpoolMethods.REPORT_POSITION, position, SpoolMethods.TIMEOUT));
@@ -203,7 +204,7 @@ public final class CursorRouter {
         }
         // The streams divide themselves between the readers.
         NodeId firstChoice =
-                spools.get(Math.floorMod(streamId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
+                spools.get(Math.floorMod(shardId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
         var cursor = new SpoolCursor(rulesId, start, firstChoice, rejectedSpools, environment);
         if (failsIfSilent) {
             // The stream's own timeout doubles, so it can expire long after the last reader has become stuck.

@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps one cursor of the source open and records it in a spool. It needs nothing but the source. Thread-safe. */
 public final class SourceReader {
     /** Appears as the comment of the readers' cursors and in their barriers. No stream has this ID. */
-    public static final StreamId READER_ID = Stamp.READER_ID;
+    public static final ShardId READER_ID = Stamp.READER_ID;
 
     private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.ingest.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -8,6 +9,7 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.HeldEvents;
@@ -149,7 +151,7 @@ public final class SpoolMethods {
     }
 
     /** The counter of a stream's committed position, or {@link Long#MAX_VALUE} if it needs no past events. */
-    public record StreamPosition(StreamId streamId, long counter) {}
+    public record StreamPosition(@JsonProperty("streamId") ShardId shardId, long counter) {}
 
     /**
      * What a spool tells its peers in each heartbeat.

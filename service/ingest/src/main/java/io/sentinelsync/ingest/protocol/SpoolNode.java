@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SpoolMethods.CounterRange;
 import io.sentinelsync.ingest.protocol.SpoolMethods.PeerState;
@@ -87,7 +88,7 @@ public final class SpoolNode implements AutoCloseable {
     private final SpoolServer server;
     private final SegmentCopier copier;
     private final SourceReader reader;
-    private final Map<StreamId, PositionReport> positionReports = new ConcurrentHashMap<>();
+    private final Map<ShardId, PositionReport> positionReports = new ConcurrentHashMap<>();
     private volatile Map<StreamId, StreamFilter> streamFilters;
     private volatile @Nullable String diskProblem;
     private volatile SpoolStatus status;
@@ -162,7 +163,7 @@ public final class SpoolNode implements AutoCloseable {
     /** Sets the streams for which the spool reads and keeps events. The keys are the IDs of their rules, which requests carry. */
     public void setStreamFilters(Map<StreamId, StreamFilter> newStreamFilters) {
         streamFilters = newStreamFilters;
-        positionReports.keySet().retainAll(listStreamIds());
+        positionReports.keySet().retainAll(listShardIds());
         superviseReader();
     }
 
@@ -221,7 +222,7 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> recordPosition(StreamPosition position) {
-        positionReports.put(position.streamId(), new PositionReport(position.counter(), environment.getNanos()));
+        positionReports.put(position.shardId(), new PositionReport(position.counter(), environment.getNanos()));
         return completedFuture(true);
     }
 
@@ -281,7 +282,7 @@ public final class SpoolNode implements AutoCloseable {
         HeldEvents held = spool.getHeldEvents();
         RangeSet<Long> sole = TreeRangeSet.create();
         for (StreamFilter filter : streamFilters.values()) {
-            long firstCounter = Math.min(getStreamCounter(filter.streamId()), endCounter);
+            long firstCounter = Math.min(getStreamCounter(filter.streamId().getOnlyShard()), endCounter);
             RangeSet<Long> needed =
                     held.selectCounters(filter.collections()).subRangeSet(Range.closedOpen(firstCounter, endCounter));
             sole.addAll(peers.subtractHeldCounters(needed, filter.collections(), nodeId));
@@ -291,16 +292,16 @@ public final class SpoolNode implements AutoCloseable {
                 .sum();
     }
 
-    private List<StreamId> listStreamIds() {
+    private List<ShardId> listShardIds() {
         return streamFilters.values().stream()
-                .map(StreamFilter::streamId)
+                .map(filter -> filter.streamId().getOnlyShard())
                 .distinct()
                 .toList();
     }
 
     /** A stream that has not reported since this node started, or whose report has expired, may need everything. */
-    private long getStreamCounter(StreamId streamId) {
-        PositionReport report = positionReports.get(streamId);
+    private long getStreamCounter(ShardId shardId) {
+        PositionReport report = positionReports.get(shardId);
         if (report == null) {
             return 0;
         }
@@ -310,7 +311,7 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     private long getNeededCounter() {
-        return listStreamIds().stream().mapToLong(this::getStreamCounter).min().orElse(Long.MAX_VALUE);
+        return listShardIds().stream().mapToLong(this::getStreamCounter).min().orElse(Long.MAX_VALUE);
     }
 
     private void syncSegments() {
@@ -342,15 +343,15 @@ public final class SpoolNode implements AutoCloseable {
         long lastCounter = spool.getLastCounter();
         RangeSet<Long> held = spool.getHeldCounters();
         List<SpoolStatus.Backlog> backlogs = new ArrayList<>();
-        for (StreamId streamId : listStreamIds()) {
-            long counter = getStreamCounter(streamId);
+        for (ShardId shardId : listShardIds()) {
+            long counter = getStreamCounter(shardId);
             boolean holdsPosition = counter < lastCounter
                     ? held.encloses(Range.closedOpen(counter, lastCounter))
                     : counter == Long.MAX_VALUE || (counter == lastCounter && counter > 0);
             long bytes = spool.getBytesAfter(counter);
             long remainingBytes = counter < spool.getEvictedCounter() ? 0 : Math.max(0, limit - bytes);
             Long remainingSeconds = bytesPerSecond < 1 ? null : (long) (remainingBytes / bytesPerSecond);
-            backlogs.add(new SpoolStatus.Backlog(streamId, counter, holdsPosition, bytes, remainingSeconds));
+            backlogs.add(new SpoolStatus.Backlog(shardId, counter, holdsPosition, bytes, remainingSeconds));
         }
         long readerCounter = reader.getCounter();
         return new SpoolStatus(

@@ -1,6 +1,7 @@
 package io.sentinelsync.ingest.protocol;
 
-import io.sentinelsync.core.StreamId;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.sentinelsync.core.ShardId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ public record SpoolStatus(
      *     written
      */
     public record Backlog(
-            StreamId streamId,
+            @JsonProperty("streamId") ShardId shardId,
             long counter,
             boolean holdsPosition,
             long bytes,

@@ -81,7 +81,7 @@ final class ConfirmationTracer {
 
     private void recordBump(SentinelDocument bump, long fetchedAtNanos) {
         for (Stamp.Barrier barrier : bump.barriers()) {
-            if (barrier.streamId().equals(streamId)) {
+            if (barrier.shardId().equals(streamId)) {
                 context.sentinel().recordDelivery(barrier, fetchedAtNanos);
             }
         }

@@ -1,7 +1,7 @@
 package io.sentinelsync.replicator.leader;
 
 import io.sentinelsync.core.DaemonThreads;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import java.util.Set;
@@ -22,8 +22,8 @@ public final class NodeResources implements AutoCloseable {
     private final ExecutorService evaluationPool;
     private final ExecutorService blockingPool =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("replicator-io-%d"));
-    private final Set<StreamId> ledStreams = ConcurrentHashMap.newKeySet();
-    private final Set<StreamId> scanningStreams = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> ledStreams = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> scanningStreams = ConcurrentHashMap.newKeySet();
 
     public NodeResources(ReplicatorSettings settings) {
         this.settings = settings;
@@ -41,21 +41,21 @@ public final class NodeResources implements AutoCloseable {
     }
 
     /** Registers a stream that this node leads and returns its current share. */
-    ResourceLimits updateShare(StreamId streamId, boolean isScanning) {
-        ledStreams.add(streamId);
+    ResourceLimits updateShare(ShardId shardId, boolean isScanning) {
+        ledStreams.add(shardId);
         if (isScanning) {
-            scanningStreams.add(streamId);
+            scanningStreams.add(shardId);
         } else {
-            scanningStreams.remove(streamId);
+            scanningStreams.remove(shardId);
         }
         return new ResourceLimits(
                 Math.min(getStageBytes(), MAX_APPEND_BYTES),
                 Math.max(1, settings.memoryBytes() / 6 / Math.max(1, scanningStreams.size())));
     }
 
-    void releaseShare(StreamId streamId) {
-        ledStreams.remove(streamId);
-        scanningStreams.remove(streamId);
+    void releaseShare(ShardId shardId) {
+        ledStreams.remove(shardId);
+        scanningStreams.remove(shardId);
     }
 
     /** Returns one stream's memory for evaluation or for appends. */

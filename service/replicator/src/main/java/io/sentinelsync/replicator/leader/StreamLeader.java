@@ -10,7 +10,7 @@ import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.raft.RaftError;
@@ -58,7 +58,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     private final ReplicatorContext context;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final String ruleSet;
     private final StreamSource source;
     private final CursorRouter router;
@@ -88,6 +88,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     public StreamLeader(
             ReplicatorContext context,
             StreamRecord stream,
+            ShardId shardId,
             StreamSource source,
             ReplicatedLog log,
             StreamStateMachine stateMachine,
@@ -101,12 +102,12 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         this.executor = executor;
         router = source.createRouter();
         scans = new ScanClient(source.getStreamRules().id(), context.scans());
-        streamId = stream.id();
+        this.shardId = shardId;
         ruleSet = stream.ruleSet();
         tracer = new ConfirmationTracer(context, stream);
         var random = new SplittableRandom(new SecureRandom().nextLong());
         protocol = new StreamProtocol(
-                streamId,
+                shardId,
                 stream.ruleSet(),
                 context.settings(),
                 updateShare(),
@@ -186,7 +187,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     @Override
     public void requestBarrier(long nonce) {
-        context.sentinel().requestBarrier(streamId, nonce);
+        context.sentinel().requestBarrier(shardId, nonce);
     }
 
     @Override
@@ -196,12 +197,12 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     @Override
     public void registerExpectation(CatalogExpectation expectation) {
-        context.sentinel().registerExpectation(new Registration(streamId, ruleSet, expectation));
+        context.sentinel().registerExpectation(new Registration(shardId, ruleSet, expectation));
     }
 
     @Override
     public void requestRound(long nonce) {
-        context.sentinel().requestRound(streamId, nonce);
+        context.sentinel().requestRound(shardId, nonce);
     }
 
     @Override
@@ -263,7 +264,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     @Override
     public void recordEvent(Reason event) {
-        context.recordEvent(streamId, event);
+        context.recordEvent(shardId.getStreamId(), event);
     }
 
     @Override
@@ -349,14 +350,13 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     private synchronized void logUnexpectedFailure(Throwable failure) {
         if (!hasLoggedFailure && !(ServiceException.unwrapFailure(failure) instanceof ServiceException)) {
             hasLoggedFailure = true;
-            LOG.error(
-                    "{}: A read for streamId={} failed and is repeated.", CoreError.INTERNAL_ERROR, streamId, failure);
+            LOG.error("{}: A read for streamId={} failed and is repeated.", CoreError.INTERNAL_ERROR, shardId, failure);
         }
     }
 
     private ResourceLimits updateShare() {
         return context.resources()
-                .updateShare(streamId, stateMachine.getState().head().hasIncompleteSnapshot());
+                .updateShare(shardId, stateMachine.getState().head().hasIncompleteSnapshot());
     }
 
     private synchronized void stopLeader(@Nullable Throwable failure) {
@@ -364,7 +364,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
             return;
         }
         closeCursor();
-        context.resources().releaseShare(streamId);
+        context.resources().releaseShare(shardId);
         if (failure == null) {
             termination.complete(null);
         } else {

@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.leader;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
@@ -34,7 +34,7 @@ import java.util.function.BooleanSupplier;
 
 /** The source as one revision of a stream's rules sees it. Thread-safe; every method can block. */
 public final class StreamSource {
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final StreamRules streamRules;
     private final CompiledRules rules;
     private final String database;
@@ -47,11 +47,12 @@ public final class StreamSource {
     public StreamSource(
             ReplicatorContext context,
             StreamRecord stream,
+            ShardId shardId,
             StreamRules streamRules,
             BooleanSupplier isRecoveryUnverified) {
         this.streamRules = streamRules;
         database = context.settings().database();
-        streamId = stream.id();
+        this.shardId = shardId;
         source = context.source();
         ingest = context.ingest();
         splitter = context.scans().getSplitter();
@@ -67,7 +68,7 @@ public final class StreamSource {
                         ? context.sentinel().adoptLostCounters(event).join()
                         : latest)
                 .withCompression(new RowCompressor(
-                        streamId, metadata, context.resources().getBlockingPool())::compressRow);
+                        shardId.getStreamId(), metadata, context.resources().getBlockingPool())::compressRow);
     }
 
     CollectionFilter getFilter() {
@@ -91,7 +92,7 @@ public final class StreamSource {
     }
 
     CursorRouter createRouter() {
-        return ingest.createRouter(streamId, streamRules.id(), filter);
+        return ingest.createRouter(shardId, streamRules.id(), filter);
     }
 
     List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {

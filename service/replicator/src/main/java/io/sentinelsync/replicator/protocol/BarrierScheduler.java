@@ -2,7 +2,7 @@ package io.sentinelsync.replicator.protocol;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 final class BarrierScheduler {
     static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
 
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final RandomGenerator random;
     private final StreamEffects effects;
     private long requestedIndex;
@@ -28,8 +28,8 @@ final class BarrierScheduler {
     private long roundTripNanos;
     private long counterAtIssue;
 
-    BarrierScheduler(StreamId streamId, RandomGenerator random, StreamEffects effects) {
-        this.streamId = streamId;
+    BarrierScheduler(ShardId shardId, RandomGenerator random, StreamEffects effects) {
+        this.shardId = shardId;
         this.random = random;
         this.effects = effects;
     }
@@ -69,7 +69,7 @@ final class BarrierScheduler {
 
     /** Sends a barrier once, beside the outstanding one. It serves no request, so the caller must watch for its stamp. */
     Stamp.Barrier sendExtraBarrier() {
-        var barrier = new Stamp.Barrier(streamId, random.nextLong());
+        var barrier = new Stamp.Barrier(shardId, random.nextLong());
         effects.requestBarrier(barrier.nonce());
         return barrier;
     }
@@ -81,7 +81,7 @@ final class BarrierScheduler {
     boolean isCarriedBy(ParsedSentinel sentinel) {
         return isOutstanding()
                 && sentinel instanceof SentinelDocument document
-                && document.barriers().contains(new Stamp.Barrier(streamId, nonce));
+                && document.barriers().contains(new Stamp.Barrier(shardId, nonce));
     }
 
     void markObserved(long nowNanos) {

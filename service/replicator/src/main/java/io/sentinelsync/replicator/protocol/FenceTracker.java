@@ -1,6 +1,6 @@
 package io.sentinelsync.replicator.protocol;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * issued after the lift, because every such edit precedes that barrier.
  */
 final class FenceTracker {
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final BarrierScheduler barriers;
 
     /** The last generation whose lift an observed barrier followed. */
@@ -26,14 +26,14 @@ final class FenceTracker {
     private long awaitedBarrierIndex;
     private @Nullable StreamFence blockingFence;
 
-    FenceTracker(StreamId streamId, BarrierScheduler barriers) {
-        this.streamId = streamId;
+    FenceTracker(ShardId shardId, BarrierScheduler barriers) {
+        this.shardId = shardId;
         this.barriers = barriers;
     }
 
     /** Returns whether a checkpoint may be created at {@code counter}. The ceiling of {@code known} must cover it. */
     boolean admitCheckpoint(SentinelEpoch known, long counter, long nowNanos) {
-        StreamFence fence = known.findFence(streamId).orElse(null);
+        StreamFence fence = known.findFence(shardId).orElse(null);
         blockingFence = null;
         if (fence == null) {
             return true;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.CursorSupervisor;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -45,7 +45,7 @@ public final class StreamProtocol {
     public static final Reason RETIREMENT =
             Reason.of(ReplicatorError.STREAM_RETIRED, "The stream is sealed and publishes no more checkpoints.");
 
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final StreamEffects effects;
     private final IndexOverlay index;
     private final Sequencer sequencer;
@@ -75,7 +75,7 @@ public final class StreamProtocol {
 
     /** {@code applied} and {@code appliedIndex} must include every entry of earlier leaders. */
     public StreamProtocol(
-            StreamId streamId,
+            ShardId shardId,
             String ruleSet,
             ReplicatorSettings settings,
             ResourceLimits limits,
@@ -84,7 +84,7 @@ public final class StreamProtocol {
             RandomGenerator random,
             StreamEffects effects,
             long nowNanos) {
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.effects = effects;
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
@@ -98,8 +98,8 @@ public final class StreamProtocol {
                 stallTimeoutNanos,
                 nowNanos);
         contact = new SourceContact(stallTimeoutNanos, nowNanos);
-        barriers = new BarrierScheduler(streamId, random, effects);
-        fences = new FenceTracker(streamId, barriers);
+        barriers = new BarrierScheduler(shardId, random, effects);
+        fences = new FenceTracker(shardId, barriers);
         checkpoints = new CheckpointGate(sequencer);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
@@ -455,7 +455,7 @@ public final class StreamProtocol {
                 && admitCheckpoint(event.knownEpoch(), counter, nowNanos)
                 && sequencer.admitCheckpoint(checkpointLowerBound)) {
             checkpoints.proposeCheckpoint(FenceTracker.findPassedGeneration(
-                    event.knownEpoch().findFence(streamId).orElse(null), counter, sequencer.getLoggedCheckpointId()));
+                    event.knownEpoch().findFence(shardId).orElse(null), counter, sequencer.getLoggedCheckpointId()));
             monitor.answerWithoutCheck();
         }
         publishCheckpoint(nowNanos);
@@ -501,7 +501,7 @@ public final class StreamProtocol {
     /** Asks both gates, so that one check for lost data serves the publication and the lift of the fence. */
     private boolean admitCheckpoint(SentinelEpoch known, long counter, long nowNanos) {
         boolean isChecked =
-                dataLossGate.admitCheckpoint(known.findFence(streamId).orElse(null));
+                dataLossGate.admitCheckpoint(known.findFence(shardId).orElse(null));
         return fences.admitCheckpoint(known, counter, nowNanos) && isChecked;
     }
 

@@ -6,7 +6,6 @@ import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,13 +23,13 @@ final class CheckpointBounds {
                 .ifPresent(routing -> changes.put(
                         key,
                         routing.withLowerBoundAtLeast(
-                                SentinelEpoch.fenceStreams(List.of(stream.id()), metadataView, changes)))));
+                                SentinelEpoch.fenceStreams(stream.listShards(), metadataView, changes)))));
     }
 
     /** The fence of a deleted stream stays. */
     static CompletableFuture<MetadataView> liftFence(Metadata metadata, StreamFence fence) {
         return metadata.update((metadataView, changes) -> {
-            if (metadataView.get(StreamRecord.TABLE.getKey(fence.streamId())).isPresent()) {
+            if (StreamRecord.findByShard(metadataView, fence.shardId()).isPresent()) {
                 changes.put(
                         SentinelEpoch.KEY, SentinelEpoch.readFrom(metadataView).liftFence(fence));
             }

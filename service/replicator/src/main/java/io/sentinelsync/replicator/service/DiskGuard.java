@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.service;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
 import io.sentinelsync.replicator.log.Reason;
@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class DiskGuard {
     private final ClusterClient cluster;
     private final DiskBudget diskBudget;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final long quotaBytes;
     private CompletableFuture<?> runningProbe = CompletableFuture.allOf();
     private volatile List<MemberProbe> probes = List.of();
 
-    DiskGuard(ReplicatorContext context, StreamId streamId) {
-        this.streamId = streamId;
+    DiskGuard(ReplicatorContext context, ShardId shardId) {
+        this.shardId = shardId;
         cluster = context.cluster();
         diskBudget = context.diskBudget();
         quotaBytes = context.settings().diskQuotaBytes();
@@ -40,7 +40,7 @@ final class DiskGuard {
 
     void probeMembers() {
         if (runningProbe.isDone()) {
-            runningProbe = ReplicatorRpc.callMembers(cluster, streamId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
+            runningProbe = ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
                     .thenAccept(answers -> probes = answers);
         }
     }
@@ -54,7 +54,7 @@ final class DiskGuard {
                 .map(MemberProbe::nodeId)
                 .sorted()
                 .toList();
-        int memberCount = ReplicatorRpc.listMembers(cluster, streamId).size();
+        int memberCount = ReplicatorRpc.listMembers(cluster, shardId).size();
         if (lacksMajorityWithSpace(answers, memberCount) || diskBudget.isExhausted()) {
             return Reason.of(ReplicatorError.DISK_FULL, """
                     The disks of nodes=%s are nearly full, so the stream has stopped reading the source and clients stay \

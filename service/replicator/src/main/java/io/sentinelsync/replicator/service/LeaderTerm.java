@@ -13,6 +13,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.RaftError;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.PauseDetector;
@@ -67,6 +68,7 @@ final class LeaderTerm implements AutoCloseable {
     private final ClusterClient cluster;
     private final StreamMember member;
     private final StreamRecord stream;
+    private final ShardId shardId;
     private final ReplicatedLog log;
     private final ScheduledExecutorService executor;
     private final StreamMeters meters;
@@ -98,11 +100,13 @@ final class LeaderTerm implements AutoCloseable {
             ReplicatorContext context,
             StreamMember member,
             StreamRecord stream,
+            ShardId shardId,
             ReplicatedLog log,
             ScheduledExecutorService executor) {
         this.context = context;
         this.member = member;
         this.stream = stream;
+        this.shardId = shardId;
         this.log = log;
         this.executor = executor;
         cluster = context.cluster();
@@ -115,8 +119,8 @@ final class LeaderTerm implements AutoCloseable {
                 () -> diskBytes,
                 member::measureStorageLag);
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
-        recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, stream.id());
-        diskGuard = new DiskGuard(context, stream.id());
+        recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
+        diskGuard = new DiskGuard(context, shardId);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
     }
@@ -156,12 +160,12 @@ final class LeaderTerm implements AutoCloseable {
     private CompletableFuture<Boolean> runCommand(OperatorCommand command) {
         StreamLeader current = leader;
         if (current == null) {
-            throw StatusReporter.createNoLeaderError(stream.id());
+            throw StatusReporter.createNoLeaderError(shardId);
         }
         var result = new CompletableFuture<Boolean>();
         Futures.onCompletion(
                 current.getTermination(),
-                (unused, cause) -> result.completeExceptionally(StatusReporter.createNoLeaderError(stream.id())));
+                (unused, cause) -> result.completeExceptionally(StatusReporter.createNoLeaderError(shardId)));
         current.callProtocol((protocol, nowNanos) -> {
             if (protocol.isRetired()) {
                 result.completeExceptionally(
@@ -249,10 +253,10 @@ final class LeaderTerm implements AutoCloseable {
         StorageLag storageLag = member.measureStorageLag();
         boolean areScansPaused = storageLag.pausesScans()
                 || member.isRetentionExhausted()
-                || context.sentinel().isBaselinePending(stream.id());
+                || context.sentinel().isBaselinePending(shardId);
         if (baselineUpdate.isDone()) {
             baselineUpdate = context.sentinel()
-                    .updateBaseline(stream.id(), member.getState().head().checkpointId());
+                    .updateBaseline(shardId, member.getState().head().checkpointId());
         }
         if (!isViewStale) {
             storageStall = storageStalls.findStall(
@@ -303,7 +307,7 @@ final class LeaderTerm implements AutoCloseable {
             return CompletableFuture.allOf();
         }
         CompletableFuture<?> checked = context.sentinel()
-                .checkDataLoss(stream.id())
+                .checkDataLoss(shardId)
                 .thenAcceptAsync(
                         spareCount -> {
                             if (check != null) {
@@ -372,7 +376,8 @@ final class LeaderTerm implements AutoCloseable {
         return CompletableFuture.allOf(cluster.metadata().getView().list(StreamRecord.TABLE).stream()
                 .filter(other ->
                         other.ruleSet().equals(stream.ruleSet()) && !other.id().equals(stream.id()))
-                .map(other -> ReplicatorRpc.callMembers(cluster, other.id(), ReplicatorRpc.PROBE_MEMBER, probe -> false)
+                .map(other -> ReplicatorRpc.callMembers(
+                                cluster, other.id().getOnlyShard(), ReplicatorRpc.PROBE_MEMBER, probe -> false)
                         .thenAcceptAsync(
                                 probes -> current.callProtocol((protocol, nowNanos) ->
                                         probes.forEach(probe -> protocol.observeRuleSet(0, probe.checkpointId()))),
@@ -383,7 +388,7 @@ final class LeaderTerm implements AutoCloseable {
     private CompletableFuture<?> transferLeadership() {
         Predicate<MemberProbe> isSuccessor =
                 probe -> probe.canLead() && !probe.nodeId().equals(cluster.nodeId());
-        return ReplicatorRpc.callMembers(cluster, stream.id(), ReplicatorRpc.PROBE_MEMBER, isSuccessor)
+        return ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.PROBE_MEMBER, isSuccessor)
                 .thenCompose(probes -> probes.stream()
                         .filter(isSuccessor)
                         .findFirst()

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.SentinelClient;
@@ -25,7 +25,7 @@ final class RecoveryFence {
     private final Metadata metadata;
     private final SentinelClient sentinel;
     private final ReplicatedLog log;
-    private final StreamId streamId;
+    private final ShardId shardId;
 
     /** Stays set when the members' disks verify the log, because they do not show that the counter is current. */
     private final boolean startedUnverified;
@@ -35,11 +35,11 @@ final class RecoveryFence {
 
     private @Nullable CompletableFuture<Long> clockAttempt;
 
-    RecoveryFence(Metadata metadata, SentinelClient sentinel, ReplicatedLog log, StreamId streamId) {
+    RecoveryFence(Metadata metadata, SentinelClient sentinel, ReplicatedLog log, ShardId shardId) {
         this.metadata = metadata;
         this.sentinel = sentinel;
         this.log = log;
-        this.streamId = streamId;
+        this.shardId = shardId;
         startedUnverified = log.isRecoveryUnverified();
     }
 
@@ -90,9 +90,9 @@ final class RecoveryFence {
                     .thenCompose(isComplete -> isComplete
                             ? completedFuture(0L)
                             : metadata.update((latest, changes) ->
-                                            SentinelEpoch.fenceStreams(List.of(streamId), latest, changes))
+                                            SentinelEpoch.fenceStreams(List.of(shardId), latest, changes))
                                     .thenApply(updated -> SentinelEpoch.readFrom(updated)
-                                            .findFence(streamId)
+                                            .findFence(shardId)
                                             .orElseThrow()
                                             .getMaxCheckpointId()));
         }

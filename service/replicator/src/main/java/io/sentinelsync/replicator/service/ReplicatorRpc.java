@@ -6,7 +6,7 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.rpc.RpcMethod;
@@ -19,24 +19,24 @@ import java.util.function.Predicate;
 
 /** The calls between replicators and their clients. */
 final class ReplicatorRpc {
-    private static final Codec<StreamId> STREAM_ID = Codec.ofJson(StreamId.class);
+    private static final Codec<ShardId> STREAM_ID = Codec.ofJson(ShardId.class);
 
     /** Any member answers; only the leader's answer names a leader. */
-    static final RpcMethod<StreamId, StreamStatus> GET_STATUS =
+    static final RpcMethod<ShardId, StreamStatus> GET_STATUS =
             new RpcMethod<>("replicator.getStatus", TrafficClass.CONTROL, STREAM_ID, Codec.ofJson(StreamStatus.class));
 
-    static final RpcMethod<StreamId, MemberProbe> PROBE_MEMBER =
+    static final RpcMethod<ShardId, MemberProbe> PROBE_MEMBER =
             new RpcMethod<>("replicator.probeMember", TrafficClass.CONTROL, STREAM_ID, Codec.ofJson(MemberProbe.class));
 
-    static final RpcMethod<StreamId, Boolean> REQUEST_RESNAPSHOT =
+    static final RpcMethod<ShardId, Boolean> REQUEST_RESNAPSHOT =
             new RpcMethod<>("replicator.requestResnapshot", TrafficClass.CONTROL, STREAM_ID, RpcMethod.ACKNOWLEDGEMENT);
 
     /** Returns whether the stream was waiting. */
-    static final RpcMethod<StreamId, Boolean> END_RELOAD_WAIT =
+    static final RpcMethod<ShardId, Boolean> END_RELOAD_WAIT =
             new RpcMethod<>("replicator.endReloadWait", TrafficClass.CONTROL, STREAM_ID, Codec.ofJson(Boolean.class));
 
     /** Needs feature level 2. */
-    static final RpcMethod<StreamId, RowCount[]> ESTIMATE_ROW_COUNTS = new RpcMethod<>(
+    static final RpcMethod<ShardId, RowCount[]> ESTIMATE_ROW_COUNTS = new RpcMethod<>(
             "replicator.estimateRowCounts", TrafficClass.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
@@ -53,18 +53,18 @@ final class ReplicatorRpc {
      * otherwise when every call has ended. Failed calls are left out.
      */
     static <R> CompletableFuture<List<R>> callMembers(
-            ClusterClient cluster, StreamId streamId, RpcMethod<StreamId, R> method, Predicate<R> isConclusive) {
+            ClusterClient cluster, ShardId shardId, RpcMethod<ShardId, R> method, Predicate<R> isConclusive) {
         return Futures.collectResults(
-                listMembers(cluster, streamId).stream()
+                listMembers(cluster, shardId).stream()
                         .filter(member -> cluster.liveness().isAlive(member.id()))
-                        .map(member -> cluster.rpc().call(member.address(), method, streamId, TIMEOUT)),
+                        .map(member -> cluster.rpc().call(member.address(), method, shardId, TIMEOUT)),
                 isConclusive);
     }
 
-    static List<Member> listMembers(ClusterClient cluster, StreamId streamId) {
+    static List<Member> listMembers(ClusterClient cluster, ShardId shardId) {
         return cluster.metadata()
                 .getView()
-                .get(StreamPlacement.TABLE.getKey(streamId))
+                .get(StreamPlacement.TABLE.getKey(shardId))
                 .map(StreamPlacement::members)
                 .orElse(List.of());
     }

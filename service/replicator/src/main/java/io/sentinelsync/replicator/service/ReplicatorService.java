@@ -18,7 +18,7 @@ import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.raft.RaftHost;
@@ -63,14 +63,14 @@ public final class ReplicatorService implements AutoCloseable {
     private final ClusterClient cluster;
     private final FeedServer feedServer;
     private final RocksResources rocksResources;
-    private final Map<StreamId, StreamMember> members = new ConcurrentHashMap<>();
+    private final Map<ShardId, StreamMember> members = new ConcurrentHashMap<>();
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("replicator-placement"));
     private final AtomicBoolean isReconciliationQueued = new AtomicBoolean();
     private final Metadata.Subscription subscription;
 
     // Confined to the executor.
-    private final Set<StreamId> storedStreams = new HashSet<>();
+    private final Set<ShardId> storedStreams = new HashSet<>();
     private CompletableFuture<?> deletion = CompletableFuture.allOf();
 
     /** Starts without waiting for any stream. The caller closes the arguments after this service. */
@@ -134,22 +134,22 @@ public final class ReplicatorService implements AutoCloseable {
     private void registerHandlers(Rpc rpc) {
         rpc.register(
                 ReplicatorRpc.GET_STATUS,
-                streamId -> CompletableFuture.supplyAsync(
-                        getMember(streamId)::buildStatus, context.resources().getBlockingPool()));
+                shardId -> CompletableFuture.supplyAsync(
+                        getMember(shardId)::buildStatus, context.resources().getBlockingPool()));
         rpc.register(
                 ReplicatorRpc.REQUEST_RESNAPSHOT,
-                streamId -> getMember(streamId).callTerm(LeaderTerm::requestResnapshot));
+                shardId -> getMember(shardId).callTerm(LeaderTerm::requestResnapshot));
         rpc.register(
-                ReplicatorRpc.END_RELOAD_WAIT, streamId -> getMember(streamId).callTerm(LeaderTerm::endReloadWait));
+                ReplicatorRpc.END_RELOAD_WAIT, shardId -> getMember(shardId).callTerm(LeaderTerm::endReloadWait));
         rpc.register(
                 ReplicatorRpc.ESTIMATE_ROW_COUNTS,
-                streamId -> CompletableFuture.supplyAsync(
-                        () -> getMember(streamId).estimateRowCounts().entrySet().stream()
+                shardId -> CompletableFuture.supplyAsync(
+                        () -> getMember(shardId).estimateRowCounts().entrySet().stream()
                                 .map(entry -> new ReplicatorRpc.RowCount(entry.getKey(), entry.getValue()))
                                 .toArray(ReplicatorRpc.RowCount[]::new),
                         context.resources().getBlockingPool()));
-        rpc.register(ReplicatorRpc.PROBE_MEMBER, streamId -> {
-            StreamMember member = getMember(streamId);
+        rpc.register(ReplicatorRpc.PROBE_MEMBER, shardId -> {
+            StreamMember member = getMember(shardId);
             long checkpointId = member.getState().head().checkpointId();
             return CompletableFuture.completedFuture(new ReplicatorRpc.MemberProbe(
                     cluster.nodeId(),
@@ -159,12 +159,12 @@ public final class ReplicatorService implements AutoCloseable {
         });
     }
 
-    private StreamMember getMember(StreamId streamId) {
-        StreamMember member = members.get(streamId);
+    private StreamMember getMember(ShardId shardId) {
+        StreamMember member = members.get(shardId);
         if (member == null) {
             throw new ServiceException(
                     ReplicatorError.STREAM_UNAVAILABLE,
-                    "The node %s is not a member of streamId=%s.".formatted(cluster.nodeId(), streamId));
+                    "The node %s is not a member of streamId=%s.".formatted(cluster.nodeId(), shardId));
         }
         return member;
     }
@@ -172,7 +172,7 @@ public final class ReplicatorService implements AutoCloseable {
     private void findStoredStreams() {
         for (long groupId : context.raftHost().listStoredGroups()) {
             if (groupId != METADATA_GROUP_ID) {
-                storedStreams.add(new StreamId(groupId));
+                storedStreams.add(new ShardId(groupId));
             }
         }
         try {
@@ -180,7 +180,7 @@ public final class ReplicatorService implements AutoCloseable {
                     Files.createDirectories(context.settings().directory()))) {
                 String name = path.getFileName().toString();
                 if (name.matches("[1-9a-f][0-9a-f]{0,14}")) {
-                    storedStreams.add(StreamId.parse(name));
+                    storedStreams.add(ShardId.parse(name));
                 }
             }
         } catch (IOException e) {
@@ -203,13 +203,13 @@ public final class ReplicatorService implements AutoCloseable {
      *
      * @param deletableStreams streams that were already unassigned when a linearizable read of metadata started
      */
-    private void reconcileMembers(MetadataView metadata, Set<StreamId> deletableStreams) {
+    private void reconcileMembers(MetadataView metadata, Set<ShardId> deletableStreams) {
         try {
-            Set<StreamId> unassignedStreams = new HashSet<>(storedStreams);
+            Set<ShardId> unassignedStreams = new HashSet<>(storedStreams);
             for (StreamPlacement placement : metadata.list(StreamPlacement.TABLE)) {
-                Optional<StreamRecord> stream = metadata.get(StreamRecord.TABLE.getKey(placement.streamId()));
+                Optional<StreamRecord> stream = StreamRecord.findByShard(metadata, placement.shardId());
                 if (stream.isPresent() && placement.hasMember(cluster.nodeId())) {
-                    unassignedStreams.remove(placement.streamId());
+                    unassignedStreams.remove(placement.shardId());
                     openMemberIfAbsent(stream.get(), placement);
                 }
             }
@@ -226,68 +226,65 @@ public final class ReplicatorService implements AutoCloseable {
     }
 
     private void openMemberIfAbsent(StreamRecord stream, StreamPlacement placement) throws IOException {
-        StreamMember member = members.get(stream.id());
+        ShardId shardId = placement.shardId();
+        StreamMember member = members.get(shardId);
         if (member != null && member.isIndexCorrupted()) {
-            recordCorruption(stream.id());
-            closeMember(stream.id());
+            recordCorruption(shardId);
+            closeMember(shardId);
         } else if (member != null
                 && member.needsIndexReopen()
                 && !context.diskBudget().isExhausted()) {
             // Until the disk has room, the member's log and feeds still serve the last checkpoint.
             LOG.warn(
                     "The document index of streamId={} found the disk full, and continues from its last flush.",
-                    stream.id());
-            closeMember(stream.id());
+                    shardId);
+            closeMember(shardId);
         }
-        if (members.containsKey(stream.id())) {
+        if (members.containsKey(shardId)) {
             return;
         }
-        storedStreams.add(stream.id());
+        storedStreams.add(shardId);
         try {
             var index = new RocksIndex(
                     rocksResources,
-                    getDirectory(stream.id()),
+                    getDirectory(shardId),
                     context.resources().getBlockingPool(),
                     () -> MemoryBudget.LOCATION_CACHE.getBytes() / Math.max(1, members.size()));
-            members.put(stream.id(), StreamMember.open(context, feedServer, index, stream, placement));
+            members.put(shardId, StreamMember.open(context, feedServer, index, stream, placement));
         } catch (ServiceException e) {
             if (!RocksIndex.isRepairable(e)) {
                 throw e;
             }
-            LOG.warn(
-                    "{}: The member of streamId={} is opened again in 1 s. {}",
-                    e.getCode(),
-                    stream.id(),
-                    e.getMessage());
+            LOG.warn("{}: The member of streamId={} is opened again in 1 s. {}", e.getCode(), shardId, e.getMessage());
             if (ServiceException.hasCode(e, RocksError.DATABASE_CORRUPTED)) {
-                recordCorruption(stream.id());
+                recordCorruption(shardId);
             }
         }
     }
 
-    private void recordCorruption(StreamId streamId) {
+    private void recordCorruption(ShardId shardId) {
         String message =
                 "The document index on node %s failed a checksum and is rebuilt. Remedy: check the node's disk."
                         .formatted(cluster.nodeId());
-        context.recordEvent(streamId, Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
+        context.recordEvent(shardId.getStreamId(), Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
     }
 
-    private void deleteMember(StreamId streamId) {
-        closeMember(streamId);
-        context.raftHost().deleteLog(streamId.value());
-        RocksStore.deleteDirectory(getDirectory(streamId));
-        storedStreams.remove(streamId);
-        LOG.info("Deleted the log and the document index of streamId={}.", streamId);
+    private void deleteMember(ShardId shardId) {
+        closeMember(shardId);
+        context.raftHost().deleteLog(shardId.value());
+        RocksStore.deleteDirectory(getDirectory(shardId));
+        storedStreams.remove(shardId);
+        LOG.info("Deleted the log and the document index of streamId={}.", shardId);
     }
 
-    private void closeMember(StreamId streamId) {
-        StreamMember member = members.remove(streamId);
+    private void closeMember(ShardId shardId) {
+        StreamMember member = members.remove(shardId);
         if (member != null) {
             member.close();
         }
     }
 
-    private Path getDirectory(StreamId streamId) {
-        return context.settings().directory().resolve(streamId.toString());
+    private Path getDirectory(ShardId shardId) {
+        return context.settings().directory().resolve(shardId.toString());
     }
 }

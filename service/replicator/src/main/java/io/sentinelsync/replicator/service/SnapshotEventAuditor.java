@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.service;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.EventLog;
@@ -7,7 +8,7 @@ import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataTable;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamProgress;
@@ -28,13 +29,13 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SnapshotEventAuditor {
     /** The history has had the start of {@code resnapshotCount} re-snapshots and, if {@code completed}, the end of the last. */
-    record Coverage(StreamId streamId, long resnapshotCount, boolean completed) {
+    record Coverage(@JsonProperty("streamId") ShardId shardId, long resnapshotCount, boolean completed) {
         static final MetadataTable<Coverage> TABLE = new MetadataTable<>("snapshot-events", Coverage.class);
     }
 
     private final ClusterClient cluster;
     private final EventLog events;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final StreamProgress initial;
     private final Reason snapshotReason;
     private final Instant startTime = Instant.now();
@@ -43,10 +44,10 @@ final class SnapshotEventAuditor {
 
     /** {@code initial} and {@code snapshotReason} are what a leader found at its start. */
     SnapshotEventAuditor(
-            ClusterClient cluster, EventLog events, StreamId streamId, StreamProgress initial, Reason snapshotReason) {
+            ClusterClient cluster, EventLog events, ShardId shardId, StreamProgress initial, Reason snapshotReason) {
         this.cluster = cluster;
         this.events = events;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.initial = initial;
         this.snapshotReason = snapshotReason;
     }
@@ -60,11 +61,12 @@ final class SnapshotEventAuditor {
         if (!step.isDone() || committed.state() == StreamState.RETIRED) {
             return;
         }
-        var coverage = new Coverage(streamId, committed.resnapshotCount(), committed.state() == StreamState.STREAMING);
+        var coverage = new Coverage(shardId, committed.resnapshotCount(), committed.state() == StreamState.STREAMING);
         if (!hasAudited) {
             step = cluster.metadata().readLatest().thenAccept(metadata -> {
                 listMissingEvents(metadata)
-                        .forEach(event -> events.recordEvent(event.toErrorCode(), streamId, event.message()));
+                        .forEach(event ->
+                                events.recordEvent(event.toErrorCode(), shardId.getStreamId(), event.message()));
                 hasAudited = true;
             });
         } else if (!findCoverage(cluster.metadata().getView()).equals(Optional.of(coverage))) {
@@ -77,7 +79,7 @@ final class SnapshotEventAuditor {
     private List<Reason> listMissingEvents(MetadataView metadata) {
         long count = initial.resnapshotCount();
         // Earlier releases stored no coverage.
-        Coverage coverage = findCoverage(metadata).orElse(new Coverage(streamId, count, true));
+        Coverage coverage = findCoverage(metadata).orElse(new Coverage(shardId, count, true));
         List<Reason> events = new ArrayList<>();
         for (long number = coverage.resnapshotCount() + 1; number < count; number++) {
             events.add(Reason.of(
@@ -113,7 +115,7 @@ final class SnapshotEventAuditor {
     /** Returns the codes of the stream's events, except those that this leader has recorded. */
     private List<String> listEarlierCodes(MetadataView metadata) {
         return metadata.list(ClusterEvent.TABLE).stream()
-                .filter(event -> streamId.equals(event.streamId()))
+                .filter(event -> shardId.getStreamId().equals(event.streamId()))
                 .filter(event ->
                         !event.nodeId().equals(cluster.nodeId()) || event.time().isBefore(startTime))
                 .map(ClusterEvent::code)
@@ -121,14 +123,14 @@ final class SnapshotEventAuditor {
     }
 
     private Optional<Coverage> findCoverage(MetadataView metadata) {
-        return metadata.get(Coverage.TABLE.getKey(streamId));
+        return metadata.get(Coverage.TABLE.getKey(shardId));
     }
 
     private static void storeCoverage(Coverage coverage, MetadataView metadata, MetadataChanges changes) {
-        changes.put(Coverage.TABLE.getKey(coverage.streamId()), coverage);
+        changes.put(Coverage.TABLE.getKey(coverage.shardId()), coverage);
         metadata.list(Coverage.TABLE).stream()
-                .map(Coverage::streamId)
-                .filter(id -> metadata.get(StreamRecord.TABLE.getKey(id)).isEmpty())
+                .map(Coverage::shardId)
+                .filter(id -> StreamRecord.findByShard(metadata, id).isEmpty())
                 .forEach(id -> changes.remove(Coverage.TABLE.getKey(id)));
     }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.IndexKeys;
@@ -30,7 +30,7 @@ final class StatusReporter {
 
     private record ProgressSample(double fraction, long nanos) {}
 
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final NodeId nodeId;
     private final RocksIndex index;
     private @Nullable ProgressSample firstSample;
@@ -38,24 +38,24 @@ final class StatusReporter {
     @GuardedBy("this")
     private @Nullable Long ownCursorSinceNanos;
 
-    StatusReporter(StreamId streamId, NodeId nodeId, RocksIndex index) {
-        this.streamId = streamId;
+    StatusReporter(ShardId shardId, NodeId nodeId, RocksIndex index) {
+        this.shardId = shardId;
         this.nodeId = nodeId;
         this.index = index;
     }
 
-    static ServiceException createNoLeaderError(StreamId streamId) {
+    static ServiceException createNoLeaderError(ShardId shardId) {
         return new ServiceException(ReplicatorError.STREAM_UNAVAILABLE, """
                 No member leads streamId=%s, so clients stay at the last checkpoint and their edits are not confirmed. \
                 Remedy, if no leader is elected within seconds: start a majority of the stream's members.\
-                """.formatted(streamId));
+                """.formatted(shardId));
     }
 
-    static StreamStatus createUnavailableStatus(StreamId streamId) {
-        Reason reason = Reason.fromFailure(createNoLeaderError(streamId));
+    static StreamStatus createUnavailableStatus(ShardId shardId) {
+        Reason reason = Reason.fromFailure(createNoLeaderError(shardId));
         var counters = new StreamStatus.Counters(0, 0, 0, 0, 0);
         return new StreamStatus(
-                streamId,
+                shardId.getStreamId(),
                 null,
                 StreamState.STALLED,
                 reason.code(),
@@ -104,7 +104,7 @@ final class StatusReporter {
             reason = isApplyingSnapshot ? plan.reason() : storageLag.describeLag();
         }
         return new StreamStatus(
-                streamId,
+                shardId.getStreamId(),
                 isLeader ? nodeId : null,
                 state,
                 reason.code(),

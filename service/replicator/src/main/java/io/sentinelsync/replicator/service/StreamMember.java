@@ -15,6 +15,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.raft.ReplicatedLog;
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     private final ReplicatorContext context;
     private final StreamRecord stream;
+    private final ShardId shardId;
     private final RocksIndex index;
     private final StreamStateMachine stateMachine;
     private final StatusReporter statusReporter;
@@ -74,7 +76,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
             StreamPlacement placement) {
         StreamMember member;
         try {
-            member = new StreamMember(context, feedServer, index, stream);
+            member = new StreamMember(context, feedServer, index, stream, placement.shardId());
         } catch (RuntimeException e) {
             index.close();
             throw e;
@@ -92,9 +94,11 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return member;
     }
 
-    private StreamMember(ReplicatorContext context, FeedServer feedServer, RocksIndex index, StreamRecord stream) {
+    private StreamMember(
+            ReplicatorContext context, FeedServer feedServer, RocksIndex index, StreamRecord stream, ShardId shardId) {
         this.context = context;
         this.stream = stream;
+        this.shardId = shardId;
         this.index = index;
         ReplicatorSettings settings = context.settings();
         long maxLogBytes = Longs.min(
@@ -103,11 +107,11 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 context.diskBudget().getMaxLogBytes());
         stateMachine =
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
-        statusReporter = new StatusReporter(stream.id(), context.cluster().nodeId(), index);
-        executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + stream.id()));
+        statusReporter = new StatusReporter(shardId, context.cluster().nodeId(), index);
+        executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + shardId));
         storageLag = new StorageLagTracker(stateMachine.getFeedHead(), System.nanoTime());
         publisher = feedServer.addStream(
-                stream.id(), new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
+                shardId, new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
     }
 
     AppliedState getState() {
@@ -126,7 +130,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 current != null
                         ? current.getHealth()
                         : correctHealth(StreamHealth.INITIAL.withStall(
-                                Reason.fromFailure(StatusReporter.createNoLeaderError(stream.id())))),
+                                Reason.fromFailure(StatusReporter.createNoLeaderError(shardId)))),
                 current == null ? null : current.getReloadWait(),
                 current != null && current.usesSpools(),
                 measureStorageLag(),
@@ -145,7 +149,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     /** Blocks. Only the leader answers, because the index of a follower can be far behind or empty. */
     Map<OutputTable, Long> estimateRowCounts() {
         if (term == null) {
-            throw StatusReporter.createNoLeaderError(stream.id());
+            throw StatusReporter.createNoLeaderError(shardId);
         }
         return RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes);
     }
@@ -155,7 +159,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return CompletableFuture.allOf()
                 .thenComposeAsync(
                         unused -> command.apply(Optional.ofNullable(term)
-                                .orElseThrow(() -> StatusReporter.createNoLeaderError(stream.id()))),
+                                .orElseThrow(() -> StatusReporter.createNoLeaderError(shardId))),
                         executor);
     }
 
@@ -163,7 +167,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         // An entry of the previous leader can commit at any time, so the rules and the protocol use one state.
         AppliedState state = getState();
         StreamSource source = createSource(openLog, state.progress().rules().applied());
-        return new StreamLeader(context, stream, source, openLog, stateMachine, state, index, executor);
+        return new StreamLeader(context, stream, shardId, source, openLog, stateMachine, state, index, executor);
     }
 
     /** Uses the rules that the log names or, if the metadata has dropped those, the oldest later ones. */
@@ -180,7 +184,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 // A seal needs a leader, whatever its rules.
                 .or(() -> Optional.of(current.getLatestRules()).filter(latest -> current.sealRequested()))
                 .orElseThrow(() -> reportLostRevision(revision));
-        return new StreamSource(context, current, rules, openLog::isRecoveryUnverified);
+        return new StreamSource(context, current, shardId, rules, openLog::isRecoveryUnverified);
     }
 
     /**
@@ -188,7 +192,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
      * change would reuse the revision's number, so the stream is rebuilt like one that has lost its log. Blocks.
      */
     private ServiceException reportLostRevision(int revision) {
-        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(stream.id());
+        MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(shardId);
         String message =
                 "The metadata lacks the rules with revision=%d, which the log of streamId=%s has, so the stream is rebuilt."
                         .formatted(revision, stream.id());
@@ -210,7 +214,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return new SnapshotEventAuditor(
                 context.cluster(),
                 context.events(),
-                stream.id(),
+                shardId,
                 getState().progress(),
                 ScanPlan.readFrom(index).reason());
     }
@@ -364,7 +368,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     private void startTermIfLeader() {
         ReplicatedLog openLog = log;
         if (isLeader && openLog != null && term == null) {
-            term = new LeaderTerm(context, this, stream, openLog, executor);
+            term = new LeaderTerm(context, this, stream, shardId, openLog, executor);
         }
     }
 }

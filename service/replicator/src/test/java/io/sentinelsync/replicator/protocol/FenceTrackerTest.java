@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One stream with a backlog of sentinel events. A step is one bump. */
 class FenceTrackerTest {
-    private static final StreamId STREAM_ID = new StreamId(1);
+    private static final ShardId STREAM_ID = new ShardId(1);
 
     private final List<Stamp.Barrier> pendingBarriers = new ArrayList<>();
     private final BarrierScheduler barriers = new BarrierScheduler(

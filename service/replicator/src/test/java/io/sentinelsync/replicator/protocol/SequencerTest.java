@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 class SequencerTest {
     private static final Stamp.CheckpointRequest REQUEST = new Stamp.CheckpointRequest("default", 1, 2);
-    private static final StreamFence LIFTED_FENCE = new StreamFence(new StreamId(1), 100, 1, true);
+    private static final StreamFence LIFTED_FENCE = new StreamFence(new ShardId(1), 100, 1, true);
     private static final IndexReader EMPTY_INDEX = new IndexReader() {
         @Override
         public Bytes readValue(Bytes key) {

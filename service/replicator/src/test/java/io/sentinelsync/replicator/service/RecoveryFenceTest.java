@@ -7,7 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.LostCounters;
@@ -38,7 +38,7 @@ class RecoveryFenceTest {
                         ReplicatedLog.class,
                         (proxy, method, arguments) ->
                                 method.getName().equals("proveLogComplete") ? completedFuture(true) : (Object) true),
-                new StreamId(7));
+                new ShardId(7));
     }
 
     @Test

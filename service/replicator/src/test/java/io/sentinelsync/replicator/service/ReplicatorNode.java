@@ -7,6 +7,7 @@ import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ErrorCode;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
@@ -88,7 +89,7 @@ final class ReplicatorNode implements AutoCloseable {
                 trace,
                 interruptibleSource,
                 new SourceAddress(List.of("source"), settings.database()),
-                (streamId, maxCount) -> maxCount,
+                (shardId, maxCount) -> maxCount,
                 SentinelSettings.createDefault());
         ingest = new IngestService(
                 cluster,
@@ -137,10 +138,10 @@ final class ReplicatorNode implements AutoCloseable {
     }
 
     /** Reports as a storage node that has all partitions, has applied {@code appliedIndex} and has flushed nothing. */
-    void reportAppliedIndex(StreamId streamId, long appliedIndex) {
+    void reportAppliedIndex(ShardId shardId, long appliedIndex) {
         var partitions = new BitSet();
         partitions.set(0, Buckets.PARTITION_COUNT);
-        feeds.reportProgress(streamId, new StorageProgress(0, appliedIndex, partitions));
+        feeds.reportProgress(shardId, new StorageProgress(0, appliedIndex, partitions));
     }
 
     @Override

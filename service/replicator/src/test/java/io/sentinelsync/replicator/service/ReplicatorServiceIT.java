@@ -22,6 +22,7 @@ import io.sentinelsync.cluster.node.TestCluster;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SourceReader;
 import io.sentinelsync.replicator.ReplicatorError;
@@ -65,8 +66,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs three replicators on real Raft groups, RocksDB and MongoDB, and reads the stream as a storage node does. */
 class ReplicatorServiceIT {
-    private static final StreamId STREAM_ID = new StreamId(0x123456789abcL);
-    private static final StreamRecord STREAM = new StreamRecord(STREAM_ID, "default", 1, """
+    private static final ShardId STREAM_ID = new ShardId(0x123456789abcL);
+    private static final StreamRecord STREAM = new StreamRecord(STREAM_ID.getStreamId(), "default", 1, """
             config:
               edition: 3
             streams:
@@ -380,7 +381,8 @@ class ReplicatorServiceIT {
         startStream(Long.MAX_VALUE);
         long checkpointId = waitForState(StreamState.STREAMING).checkpointId();
         getMetadata()
-                .update((metadata, changes) -> PausedStreams.setPaused(metadata, changes, STREAM_ID, true))
+                .update((metadata, changes) ->
+                        PausedStreams.setPaused(metadata, changes, STREAM_ID.getStreamId(), true))
                 .join();
         nodes.values().forEach(ReplicatorNode::close);
         cluster.stopNodes(0, 1, 2);

@@ -9,7 +9,7 @@ import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamProgress;
@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotEventAuditorTest {
-    private static final StreamId STREAM_ID = new StreamId(1);
+    private static final ShardId STREAM_ID = new ShardId(1);
     private static final long RESNAPSHOT_COUNT = 2;
 
     private final FakeMetadata metadata = new FakeMetadata();
@@ -52,7 +52,9 @@ class SnapshotEventAuditorTest {
     void recordsEventsThatHistoryLacksAndStoresCoverage(
             StreamState state, Long coveredCount, boolean isEndCovered, String historyCodes, String expectedCodes) {
         metadata.update((metadataView, changes) -> {
-            changes.put(StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false));
+            changes.put(
+                    StreamRecord.TABLE.getKey(STREAM_ID),
+                    new StreamRecord(STREAM_ID.getStreamId(), "default", 1, "", false));
             if (coveredCount != null) {
                 changes.put(Coverage.TABLE.getKey(STREAM_ID), new Coverage(STREAM_ID, coveredCount, isEndCovered));
             }
@@ -60,13 +62,13 @@ class SnapshotEventAuditorTest {
             for (String code : Splitter.on(' ').omitEmptyStrings().split(historyCodes)) {
                 changes.put(
                         ClusterEvent.TABLE.getKey(index++),
-                        new ClusterEvent(Instant.EPOCH, new NodeId("old"), code, STREAM_ID, ""));
+                        new ClusterEvent(Instant.EPOCH, new NodeId("old"), code, STREAM_ID.getStreamId(), ""));
             }
         });
         var progress = new StreamProgress(state, 1, 1, 1, RESNAPSHOT_COUNT, 0, 0, 0, null, RulesRevisions.INITIAL);
         var auditor = new SnapshotEventAuditor(
                 cluster,
-                (code, streamId, message) -> {
+                (code, shardId, message) -> {
                     recordedCodes.add(code.name());
                     recordedMessages.add(message);
                 },

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.AppliedState;
@@ -42,7 +42,7 @@ class StatusReporterTest {
         var lag = new StorageLag(MILLISECONDS.toNanos(lagMillis), 152, unavailablePartitionCount, awaitedState);
         try (var resources = new RocksResources(16 << 20);
                 var index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20)) {
-            StreamStatus status = new StatusReporter(new StreamId(1), new NodeId("node-1"), index)
+            StreamStatus status = new StatusReporter(new ShardId(1), new NodeId("node-1"), index)
                     .buildStatus(applied, true, StreamHealth.INITIAL, null, true, lag, 0);
 
             assertThat(status.state()).isEqualTo(awaitedState);

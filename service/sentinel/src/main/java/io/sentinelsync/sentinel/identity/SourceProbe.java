@@ -9,7 +9,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
@@ -36,7 +36,7 @@ public final class SourceProbe implements AutoCloseable {
     private static final Duration VERIFIED_INTERVAL = Duration.ofSeconds(5);
 
     /** No stream has this ID, so none takes a probe's barrier for its own. */
-    static final StreamId PROBE_ID = new StreamId(3);
+    static final ShardId PROBE_ID = new ShardId(3);
 
     private final Metadata metadata;
     private final EventLog events;

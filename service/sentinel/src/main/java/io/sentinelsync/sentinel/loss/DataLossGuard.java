@@ -228,7 +228,7 @@ public final class DataLossGuard {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
         boolean isStored = counts.keySet().stream()
                 .allMatch(streamId -> stored.getCount(streamId) != 0
-                        && epoch.findFence(streamId)
+                        && epoch.findFence(streamId.getOnlyShard())
                                 .filter(fence -> fence.ceiling() >= epoch.firstCounter() - 1)
                                 .isPresent());
         if (epoch.installed() || isStored) {
@@ -240,7 +240,7 @@ public final class DataLossGuard {
         for (StreamId streamId : counts.keySet()) {
             documentCounts.put(streamId.toString(), counts.get(streamId));
             collections.putIfAbsent(streamId.toString(), currentCollections.get(streamId));
-            fenced = fenced.addFence(streamId);
+            fenced = fenced.addFence(streamId.getOnlyShard());
         }
         changes.put(Baseline.KEY, new Baseline(documentCounts, collections));
         // A further epoch starts above the fences, and no stream accepts its events without having read them.
@@ -252,7 +252,7 @@ public final class DataLossGuard {
     private static boolean isBaselineObsolete(MetadataView metadataView, StreamId streamId, long checkpointId) {
         return Baseline.readFrom(metadataView).getCount(streamId) != 0
                 && SentinelEpoch.readFrom(metadataView)
-                        .findFence(streamId)
+                        .findFence(streamId.getOnlyShard())
                         .filter(fence -> checkpointId > fence.getMaxCheckpointId())
                         .isPresent();
     }

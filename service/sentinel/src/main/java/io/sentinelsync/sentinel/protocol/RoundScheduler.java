@@ -1,6 +1,6 @@
 package io.sentinelsync.sentinel.protocol;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CatalogExpectation;
@@ -42,7 +42,7 @@ public final class RoundScheduler {
     private final BumpScheduler bumps;
 
     /** In the order of their arrival. */
-    private final Map<StreamId, Entry> entries = new LinkedHashMap<>();
+    private final Map<ShardId, Entry> entries = new LinkedHashMap<>();
 
     private boolean hasRounds;
     private int runningCount;
@@ -61,8 +61,8 @@ public final class RoundScheduler {
             hasRounds = true;
             bumps.holdRequestsAfter(0);
         }
-        entries.remove(registration.streamId());
-        entries.put(registration.streamId(), new Entry(registration, nowNanos));
+        entries.remove(registration.shardId());
+        entries.put(registration.shardId(), new Entry(registration, nowNanos));
         if (entries.size() > MAX_REGISTRATION_COUNT) {
             entries.remove(entries.keySet().iterator().next());
         }
@@ -80,10 +80,10 @@ public final class RoundScheduler {
         lastStartNanos = nowNanos;
         startedSequence = bumps.getLastSequence();
         Set<String> ruleSets = new HashSet<>();
-        Set<Long> streamIds = new HashSet<>();
+        Set<Long> shardIds = new HashSet<>();
         for (Stamp.CheckpointRequest request : bumps.listPendingRequests()) {
             if (request.isRoundRequest()) {
-                streamIds.add(request.userKey());
+                shardIds.add(request.userKey());
             } else {
                 ruleSets.add(request.ruleSet());
             }
@@ -94,7 +94,7 @@ public final class RoundScheduler {
         for (Entry entry : entries.values()) {
             Registration registration = entry.registration();
             boolean isAwaited = ruleSets.contains(registration.ruleSet())
-                    || streamIds.contains(registration.streamId().value());
+                    || shardIds.contains(registration.shardId().value());
             (isAwaited ? awaited : others).add(registration.expectation());
         }
         countSinceBump += awaited.isEmpty() ? 0 : 1;

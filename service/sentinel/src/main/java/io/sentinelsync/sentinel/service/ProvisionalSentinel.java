@@ -9,7 +9,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -72,8 +72,8 @@ public final class ProvisionalSentinel implements SentinelClient, AutoCloseable 
     }
 
     @Override
-    public void requestBarrier(StreamId streamId, long nonce) {
-        pendingBarrier.set(new Stamp.Barrier(streamId, nonce));
+    public void requestBarrier(ShardId shardId, long nonce) {
+        pendingBarrier.set(new Stamp.Barrier(shardId, nonce));
     }
 
     @Override
@@ -87,7 +87,7 @@ public final class ProvisionalSentinel implements SentinelClient, AutoCloseable 
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(StreamId streamId) {
+    public CompletableFuture<?> fenceStream(ShardId shardId) {
         return failedFuture(createRefusal());
     }
 

@@ -3,7 +3,7 @@ package io.sentinelsync.sentinel.service;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Codec;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.Registration;
@@ -50,7 +50,7 @@ final class SentinelMethods {
     private static void writeStamp(Stamp stamp, BinaryWriter writer) {
         writer.writeBoolean(stamp instanceof Barrier);
         if (stamp instanceof Barrier barrier) {
-            writer.writeLong(barrier.streamId().value()).writeLong(barrier.nonce());
+            writer.writeLong(barrier.shardId().value()).writeLong(barrier.nonce());
         } else if (stamp instanceof CheckpointRequest request) {
             writer.writeString(request.ruleSet()).writeLong(request.userKey()).writeLong(request.nonce());
         }
@@ -58,13 +58,13 @@ final class SentinelMethods {
 
     private static Stamp readStamp(BinaryReader reader) {
         return reader.readBoolean()
-                ? new Barrier(new StreamId(reader.readLong()), reader.readLong())
+                ? new Barrier(new ShardId(reader.readLong()), reader.readLong())
                 : new CheckpointRequest(reader.readString(), reader.readLong(), reader.readLong());
     }
 
     private static void writeRegistration(Registration registration, BinaryWriter writer) {
         writer.writeByte(FORMAT_VERSION)
-                .writeLong(registration.streamId().value())
+                .writeLong(registration.shardId().value())
                 .writeString(registration.ruleSet());
         registration.expectation().writeTo(writer);
     }
@@ -72,6 +72,6 @@ final class SentinelMethods {
     private static Registration readRegistration(BinaryReader reader) {
         reader.checkVersion("expectation", FORMAT_VERSION);
         return new Registration(
-                new StreamId(reader.readLong()), reader.readString(), CatalogExpectation.readFrom(reader));
+                new ShardId(reader.readLong()), reader.readString(), CatalogExpectation.readFrom(reader));
     }
 }

@@ -19,7 +19,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
@@ -184,8 +184,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
-    public void requestBarrier(StreamId streamId, long nonce) {
-        addStamp(new Stamp.Barrier(streamId, nonce));
+    public void requestBarrier(ShardId shardId, long nonce) {
+        addStamp(new Stamp.Barrier(shardId, nonce));
     }
 
     @Override
@@ -203,8 +203,8 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
-    public void requestRound(StreamId streamId, long nonce) {
-        addStamp(Stamp.CheckpointRequest.createRoundRequest(streamId, nonce));
+    public void requestRound(ShardId shardId, long nonce) {
+        addStamp(Stamp.CheckpointRequest.createRoundRequest(shardId, nonce));
     }
 
     @Override
@@ -213,12 +213,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(StreamId streamId) {
+    public CompletableFuture<?> fenceStream(ShardId shardId) {
         return cluster.metadata().update((metadataView, changes) -> {
             if (SentinelEpoch.readFrom(metadataView)
-                    .findMaxCheckpointId(streamId)
+                    .findMaxCheckpointId(shardId)
                     .isEmpty()) {
-                SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes);
+                SentinelEpoch.fenceStreams(List.of(shardId), metadataView, changes);
             }
         });
     }
@@ -234,29 +234,29 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
-    public CompletableFuture<Long> checkDataLoss(StreamId streamId) {
+    public CompletableFuture<Long> checkDataLoss(ShardId shardId) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     guard.checkAccess();
-                    return dataLoss.checkStream(streamId);
+                    return dataLoss.checkStream(shardId.getStreamId());
                 },
                 dataLossPool);
     }
 
     @Override
-    public boolean isBaselinePending(StreamId streamId) {
-        return dataLoss.isBaselinePending(streamId);
+    public boolean isBaselinePending(ShardId shardId) {
+        return dataLoss.isBaselinePending(shardId.getStreamId());
     }
 
     @Override
-    public CompletableFuture<?> updateBaseline(StreamId streamId, long checkpointId) {
-        if (!dataLoss.needsBaselineUpdate(streamId, checkpointId)) {
+    public CompletableFuture<?> updateBaseline(ShardId shardId, long checkpointId) {
+        if (!dataLoss.needsBaselineUpdate(shardId.getStreamId(), checkpointId)) {
             return CompletableFuture.allOf();
         }
         return CompletableFuture.runAsync(
                 () -> {
                     guard.checkAccess();
-                    dataLoss.updateBaseline(streamId, checkpointId);
+                    dataLoss.updateBaseline(shardId.getStreamId(), checkpointId);
                 },
                 dataLossPool);
     }

@@ -2,7 +2,7 @@ package io.sentinelsync.sentinel.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
@@ -24,7 +24,7 @@ class RoundSchedulerTest {
     private static final Registration PARTS = createRegistration(3, "parts");
     private static final Stamp FIRST = new CheckpointRequest("orders", 1, 1);
     private static final Stamp SECOND = new CheckpointRequest("orders", 1, 2);
-    private static final Stamp BARRIER = new Stamp.Barrier(ORDERS.streamId(), 3);
+    private static final Stamp BARRIER = new Stamp.Barrier(ORDERS.shardId(), 3);
     private static final Round FIRST_ROUND = new Round(new RoundResult(Set.of(1L), Set.of()), "connection");
     private static final Round SECOND_ROUND = new Round(new RoundResult(Set.of(2L), Set.of()), "connection");
 
@@ -124,7 +124,7 @@ class RoundSchedulerTest {
     void readsKeysOnlyOfStreamsThatRequestsWaitFor() {
         rounds.registerExpectation(PARTS, 0);
 
-        assertThat(startRoundFor(CheckpointRequest.createRoundRequest(PARTS.streamId(), 1))
+        assertThat(startRoundFor(CheckpointRequest.createRoundRequest(PARTS.shardId(), 1))
                         .request())
                 .isEqualTo(new RoundRequest(List.of(PARTS.expectation()), List.of(ORDERS.expectation())));
     }
@@ -148,9 +148,9 @@ class RoundSchedulerTest {
         return round;
     }
 
-    private static Registration createRegistration(long streamId, String name) {
+    private static Registration createRegistration(long shardId, String name) {
         return new Registration(
-                new StreamId(streamId),
+                new ShardId(shardId),
                 name,
                 new CatalogExpectation(CollectionFilter.of(List.of(name), List.of()), Map.of(), Map.of()));
     }

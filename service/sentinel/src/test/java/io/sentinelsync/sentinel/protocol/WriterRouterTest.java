@@ -3,7 +3,7 @@ package io.sentinelsync.sentinel.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
 import java.time.Duration;
@@ -15,7 +15,7 @@ class WriterRouterTest {
     private static final NodeId FIRST = new NodeId("a");
     private static final NodeId SECOND = new NodeId("b");
     private static final NodeId LOCAL = new NodeId("c");
-    private static final Stamp STAMP = new Stamp.Barrier(new StreamId(1), 1);
+    private static final Stamp STAMP = new Stamp.Barrier(new ShardId(1), 1);
     private final WriterRouter router = new WriterRouter(LOCAL, Duration.ofNanos(10));
 
     @BeforeEach

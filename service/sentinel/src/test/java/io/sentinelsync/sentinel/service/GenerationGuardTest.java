@@ -18,7 +18,7 @@ import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelGenerations;
@@ -447,7 +447,7 @@ class GenerationGuardTest {
         final FakeSentinelStore store = new FakeSentinelStore(database);
         final FakeMetadata metadata;
         final List<String> eventCodes = new ArrayList<>();
-        final EventLog eventLog = (code, streamId, message) -> eventCodes.add(code.name());
+        final EventLog eventLog = (code, shardId, message) -> eventCodes.add(code.name());
         final OwnershipGuard guard;
         final GenerationGuard generations;
         final SentinelUpdater updater;
@@ -464,12 +464,15 @@ class GenerationGuardTest {
         }
 
         void deployRules(String ruleSet, String text) {
-            var streamId = new StreamId(ruleSet.hashCode());
+            var shardId = new ShardId(ruleSet.hashCode());
             metadata.update((metadataView, changes) -> {
-                changes.put(StreamRecord.TABLE.getKey(streamId), new StreamRecord(streamId, ruleSet, 1, text, false));
+                changes.put(
+                        StreamRecord.TABLE.getKey(shardId),
+                        new StreamRecord(shardId.getStreamId(), ruleSet, 1, text, false));
                 changes.put(
                         RuleSetRecord.TABLE.getKey(ruleSet),
-                        new RuleSetRecord(ruleSet, TokenPolicy.ofAudience(ruleSet), streamId, null, 0, 0, 0));
+                        new RuleSetRecord(
+                                ruleSet, TokenPolicy.ofAudience(ruleSet), shardId.getStreamId(), null, 0, 0, 0));
                 GenerationRecord.markRulesChanged(metadataView, changes);
             });
         }

@@ -103,12 +103,12 @@ class GenerationPublisherTest {
             metadata.update((view, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
             service = SentinelService.start(
                     new ClusterClient(id, rpc, metadata, nodeId -> true),
-                    (code, streamId, message) -> {},
+                    (code, shardId, message) -> {},
                     new SimpleMeterRegistry(),
                     new TraceLog(),
                     store,
                     new SourceAddress(List.of("source"), "app"),
-                    (streamId, maxCount) -> maxCount,
+                    (shardId, maxCount) -> maxCount,
                     SentinelSettings.createDefault());
             nodes.add(this);
         }

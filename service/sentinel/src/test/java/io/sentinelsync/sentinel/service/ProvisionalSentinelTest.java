@@ -6,7 +6,7 @@ import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
@@ -111,7 +111,7 @@ class ProvisionalSentinelTest {
     }
 
     private static void requestBarrier(ProvisionalSentinel sentinel) {
-        sentinel.requestBarrier(new StreamId(2), 0);
+        sentinel.requestBarrier(new ShardId(2), 0);
         sentinel.pollSentinel();
     }
 

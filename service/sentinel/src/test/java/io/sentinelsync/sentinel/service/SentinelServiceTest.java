@@ -14,7 +14,7 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
@@ -132,16 +132,15 @@ class SentinelServiceTest {
     @Test
     void standbyListsExpectationWhileWriterAwaitsItsRoundAndWritesBarriers() {
         confirmRequest(1);
-        var streamId = new StreamId(5);
+        var shardId = new ShardId(5);
         var expectation = new CatalogExpectation(CollectionFilter.NONE, Map.of(), Map.of());
         preferredWriter.store.roundEnd = faultEnd;
-        requester.service.registerExpectation(new Registration(streamId, "default", expectation));
+        requester.service.registerExpectation(new Registration(shardId, "default", expectation));
 
         confirmRequest(2);
         assertThat(database.getLastEvent().round().heldHashes()).containsExactly(expectation.getHash());
-        requester.service.requestBarrier(streamId, 3);
-        await().atMost(TIMEOUT)
-                .until(() -> database.getLastEvent().barriers().contains(new Stamp.Barrier(streamId, 3)));
+        requester.service.requestBarrier(shardId, 3);
+        await().atMost(TIMEOUT).until(() -> database.getLastEvent().barriers().contains(new Stamp.Barrier(shardId, 3)));
         assertThat(database.getLastEvent().requests()).isEmpty();
         assertThat(database.getLastEvent().round()).isEqualTo(RoundResult.EMPTY);
 
@@ -540,12 +539,12 @@ class SentinelServiceTest {
             metadata.update((metadataView, changes) -> changes.put(NodeRecord.TABLE.getKey(id), record));
             service = SentinelService.start(
                     cluster,
-                    (code, streamId, message) -> {},
+                    (code, shardId, message) -> {},
                     new SimpleMeterRegistry(),
                     new TraceLog(),
                     store,
                     address,
-                    (streamId, maxCount) -> maxCount,
+                    (shardId, maxCount) -> maxCount,
                     settings);
         }
 

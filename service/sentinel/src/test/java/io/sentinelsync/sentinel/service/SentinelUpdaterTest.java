@@ -9,7 +9,7 @@ import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ErrorCode;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClassifier;
@@ -129,7 +129,7 @@ class SentinelUpdaterTest {
                 return needsVerification();
             }
         };
-        EventLog eventLog = (code, streamId, message) -> recordedEvents.add(code);
+        EventLog eventLog = (code, shardId, message) -> recordedEvents.add(code);
         var guard = new OwnershipGuard(store, metadata, eventLog, new SentinelOwner(1), check);
         var node = new SentinelUpdater(store, metadata, eventLog, guard, InstantSource.system());
         var copy = new FakeSentinelStore.Database();
@@ -154,7 +154,7 @@ class SentinelUpdaterTest {
 
     @Test
     void repairsMalformedSentinelThatOnlyPeriodicReadFinds() {
-        EventLog eventLog = (code, streamId, message) -> {};
+        EventLog eventLog = (code, shardId, message) -> {};
         var store = new FakeSentinelStore(database);
         var guard = new OwnershipGuard(store, metadata, eventLog, new SentinelOwner(1));
         var node = new SentinelUpdater(store, metadata, eventLog, guard, InstantSource.system());
@@ -358,10 +358,9 @@ class SentinelUpdaterTest {
     }
 
     private long fenceStream(long id) {
-        var streamId = new StreamId(id);
-        metadata.update(
-                (metadataView, changes) -> SentinelEpoch.fenceStreams(List.of(streamId), metadataView, changes));
-        return getEpoch().findMaxCheckpointId(streamId).orElseThrow();
+        var shardId = new ShardId(id);
+        metadata.update((metadataView, changes) -> SentinelEpoch.fenceStreams(List.of(shardId), metadataView, changes));
+        return getEpoch().findMaxCheckpointId(shardId).orElseThrow();
     }
 
     private SentinelDocument writeBump(SentinelUpdater node) {
@@ -370,7 +369,7 @@ class SentinelUpdaterTest {
     }
 
     private SentinelUpdater createUpdater(FakeSentinelStore store) {
-        EventLog eventLog = (code, streamId, message) -> recordedEvents.add(code);
+        EventLog eventLog = (code, shardId, message) -> recordedEvents.add(code);
         return new SentinelUpdater(
                 store,
                 metadata,

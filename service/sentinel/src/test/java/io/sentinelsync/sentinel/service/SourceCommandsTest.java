@@ -62,7 +62,7 @@ class SourceCommandsTest {
         var cluster = new ClusterClient(LOCAL_NODE, localRpc, metadata, nodeId -> isPeerRunning);
         var views = new SourceViews(
                 cluster, new FakeSentinelStore(new FakeSentinelStore.Database()), TARGET, Runnable::run);
-        return new SourceCommands(metadata, (code, streamId, message) -> {}, views).moveSource(TARGET.toString());
+        return new SourceCommands(metadata, (code, shardId, message) -> {}, views).moveSource(TARGET.toString());
     }
 
     private static NodeRecord createNode(NodeId id, Rpc rpc) {

@@ -311,7 +311,7 @@ class SourceOwnershipTest {
         final FakeSentinelStore store = new FakeSentinelStore(database);
         final FakeMetadata metadata;
         final List<String> eventCodes = new ArrayList<>();
-        final EventLog eventLog = (code, streamId, message) -> eventCodes.add(code.name());
+        final EventLog eventLog = (code, shardId, message) -> eventCodes.add(code.name());
         final OwnershipGuard guard;
         final SentinelUpdater updater;
 

@@ -2,7 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import static io.sentinelsync.source.mongo.ExclusionExpression.createCall;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
@@ -27,7 +27,7 @@ final class ChangeStreamCommands {
     static BsonDocument createAggregate(
             SourceDialect dialect,
             String database,
-            StreamId streamId,
+            ShardId shardId,
             CollectionFilter filter,
             @Nullable ResumeToken resumeAfter) {
         BsonDocument options = switch (dialect) {
@@ -47,7 +47,7 @@ final class ChangeStreamCommands {
         return new BsonDocument("aggregate", new BsonInt32(1))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
-                .append("comment", new BsonString(streamId.toString()));
+                .append("comment", new BsonString(shardId.toString()));
     }
 
     /** Returns a DocumentDB {@code aggregate} for all collections of {@code database} except {@code excludedNames}. */

@@ -3,7 +3,7 @@ package io.sentinelsync.source.mongo;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.mongodb.MongoCommandException;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
@@ -80,8 +80,8 @@ final class MongoChangeCursor implements ChangeCursor {
         this.cleaner = cleaner;
     }
 
-    synchronized void openStream(StreamId streamId, @Nullable ResumeToken resumeAfter) {
-        openServerCursor(streamId, filter, resumeAfter);
+    synchronized void openStream(ShardId shardId, @Nullable ResumeToken resumeAfter) {
+        openServerCursor(shardId, filter, resumeAfter);
     }
 
     @Override
@@ -114,15 +114,15 @@ final class MongoChangeCursor implements ChangeCursor {
         }
     }
 
-    private void openServerCursor(StreamId streamId, CollectionFilter selection, @Nullable ResumeToken resumeAfter) {
+    private void openServerCursor(ShardId shardId, CollectionFilter selection, @Nullable ResumeToken resumeAfter) {
         try {
-            runAggregate(ChangeStreamCommands.createAggregate(dialect, database, streamId, selection, resumeAfter));
+            runAggregate(ChangeStreamCommands.createAggregate(dialect, database, shardId, selection, resumeAfter));
         } catch (SourceException e) {
             if (e.getCause() instanceof MongoCommandException
                     && !selection.documentFilters().isEmpty()) {
                 // Azure does not document which expressions a change stream supports. Its refusal is not a lost
                 // position.
-                openServerCursor(streamId, CollectionFilter.of(filter.names(), filter.prefixes()), resumeAfter);
+                openServerCursor(shardId, CollectionFilter.of(filter.names(), filter.prefixes()), resumeAfter);
                 return;
             }
             throw member.translateError(e, resumeAfter != null);

@@ -10,6 +10,7 @@ import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.CatalogCheck;
 import io.sentinelsync.source.ChangeCursor;
@@ -54,7 +55,7 @@ public final class MongoSource implements Source {
     private final SourceClients clients;
     private final SentinelCollection sentinel;
     private final CatalogChecker checker;
-    private final Map<StreamId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
+    private final Map<ShardId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
     private final PostImageEnabler postImageEnabler = new PostImageEnabler();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
@@ -93,15 +94,15 @@ public final class MongoSource implements Source {
     }
 
     @Override
-    public ChangeCursor openCursor(StreamId streamId, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
+    public ChangeCursor openCursor(ShardId shardId, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
         PinnedSession session =
-                openCursorSession(streamId, ReadPreference.primary(), streamId.hashCode(), filter, resumeAfter);
-        return openCursor(streamId, session, filter, false, resumeAfter);
+                openCursorSession(shardId, ReadPreference.primary(), shardId.hashCode(), filter, resumeAfter);
+        return openCursor(shardId, session, filter, false, resumeAfter);
     }
 
     @Override
     public ChangeCursor openSharedCursor(
-            StreamId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
+            ShardId readerId, int readerIndex, CollectionFilter filter, @Nullable ResumeToken resumeAfter) {
         PinnedSession session =
                 openCursorSession(readerId, clients.getReadPreference(), readerIndex, filter, resumeAfter);
         return openCursor(readerId, session, filter, true, resumeAfter);
@@ -125,18 +126,18 @@ public final class MongoSource implements Source {
                 .toList();
     }
 
-    private CursorHistory getHistory(StreamId streamId) {
+    private CursorHistory getHistory(ShardId shardId) {
         return cursorHistories.computeIfAbsent(
-                streamId, id -> CursorHistory.create(clients.getBaseTimeout(), clients.getHealth()));
+                shardId, id -> CursorHistory.create(clients.getBaseTimeout(), clients.getHealth()));
     }
 
     private PinnedSession openCursorSession(
-            StreamId streamId,
+            ShardId shardId,
             ReadPreference readPreference,
             int readerIndex,
             CollectionFilter filter,
             @Nullable ResumeToken resumeAfter) {
-        CursorHistory history = getHistory(streamId);
+        CursorHistory history = getHistory(shardId);
         var request = new MemberSelector.Request(
                 readPreference, readerIndex, filter, history.splitPolicy().isSplit());
         history.selector().beginCursor(request, resumeAfter, System.nanoTime());
@@ -145,12 +146,12 @@ public final class MongoSource implements Source {
 
     /** Takes ownership of {@code session}. */
     private ChangeCursor openCursor(
-            StreamId streamId,
+            ShardId shardId,
             PinnedSession session,
             CollectionFilter filter,
             boolean isShared,
             @Nullable ResumeToken resumeAfter) {
-        CursorHistory history = getHistory(streamId);
+        CursorHistory history = getHistory(shardId);
         CollectionFilter required = isShared ? CollectionFilter.NONE : filter;
         MongoChangeCursor cursor;
         try {
@@ -194,7 +195,7 @@ public final class MongoSource implements Source {
             throw e;
         }
         try {
-            cursor.openStream(streamId, resumeAfter);
+            cursor.openStream(shardId, resumeAfter);
             return cursor;
         } catch (RuntimeException e) {
             cursor.close();

@@ -154,7 +154,7 @@ final class RetentionChecker {
         BsonDocument aggregate = ChangeStreamCommands.createAggregate(
                 dialect,
                 session.getDatabase(),
-                SourceChecker.CHECK_STREAM,
+                SourceChecker.CHECK_STREAM.getOnlyShard(),
                 CollectionFilter.of(List.of(), List.of("")),
                 null);
         // Before the first deployment, the collections have no post-images.

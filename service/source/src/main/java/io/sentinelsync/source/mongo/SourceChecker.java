@@ -129,7 +129,7 @@ final class SourceChecker {
                     "collections",
                     () -> source.readChunk(CHECK_STREAM, entry.name(), KeyRange.ALL, new BsonDocument(), 1));
         }
-        source.openCursor(CHECK_STREAM, CollectionFilter.of(List.of(), List.of()), null)
+        source.openCursor(CHECK_STREAM.getOnlyShard(), CollectionFilter.of(List.of(), List.of()), null)
                 .close();
         // The counter range is empty, so this bump is authorized but matches nothing.
         source.bumpSentinel(0, 0, 0, new BsonDocument("nonce", new BsonInt64(0)));

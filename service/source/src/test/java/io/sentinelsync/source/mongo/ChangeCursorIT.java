@@ -9,7 +9,7 @@ import com.google.common.collect.Multimap;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoCollection;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
@@ -264,7 +264,8 @@ class ChangeCursorIT extends MongoSourceFixture {
         try (var defaultSource =
                 MongoSource.connect(SourceSettings.createDefault(server.getUri() + "&timeoutMS=60000", database))) {
             await().atMost(TIMEOUT).ignoreException(SourceException.class).untilAsserted(() -> {
-                try (ChangeCursor cursor = defaultSource.openCursor(new StreamId(System.nanoTime()), FILTER, token)) {
+                try (ChangeCursor cursor =
+                        defaultSource.openCursor(new ShardId(System.nanoTime() % (1L << 48)), FILTER, token)) {
                     assertFailsWith(SourceError.SOURCE_TIMEOUT, "getMore", cursor::fetchBatch);
                 }
             });

@@ -81,8 +81,9 @@ class CollectionScanIT extends MongoSourceFixture {
     @Test
     void distinguishesDroppedCollectionFromEmptyRange() {
         MongoCollection<BsonDocument> orders = server.createCollection(database, "orders");
-        Supplier<String> identityReader = () -> source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10)
-                .collectionIdentity();
+        Supplier<String> identityReader =
+                () -> source.readChunk(STREAM.getStreamId(), "orders", KeyRange.ALL, new BsonDocument(), 10)
+                        .collectionIdentity();
         assertThat(identityReader.get())
                 .isEqualTo(source.listCollections(FILTER).collections().get(0).identity());
 
@@ -96,7 +97,7 @@ class CollectionScanIT extends MongoSourceFixture {
         server.getCollection(database, "archive").insertOne(new BsonDocument());
         runCommand("{create: 'log.2_view', viewOn: 'archive', pipeline: []}");
 
-        Chunk chunk = source.readChunk(STREAM, "log.2_view", KeyRange.ALL, new BsonDocument(), 10);
+        Chunk chunk = source.readChunk(STREAM.getStreamId(), "log.2_view", KeyRange.ALL, new BsonDocument(), 10);
 
         assertThat(chunk.documents()).isEmpty();
         assertThat(chunk.collectionIdentity()).isEqualTo(Chunk.ABSENT_IDENTITY);
@@ -122,7 +123,7 @@ class CollectionScanIT extends MongoSourceFixture {
         var range = new KeyRange(createKey(4000).getSuccessor(), createKey(4010));
         server.getClient().getDatabase(database).runCommand(BsonDocument.parse("{profile: 2}"));
 
-        Chunk chunk = source.readChunk(STREAM, "orders", range, BsonDocument.parse("{odd: 1}"), 100);
+        Chunk chunk = source.readChunk(STREAM.getStreamId(), "orders", range, BsonDocument.parse("{odd: 1}"), 100);
 
         assertThat(chunk.documents()).hasSize(5);
         BsonDocument profile = server.getCollection(database, "system.profile")
@@ -139,11 +140,11 @@ class CollectionScanIT extends MongoSourceFixture {
                         .toList());
         List<Chunk.ScannedDocument> visited = new ArrayList<>();
 
-        assertThat(source.visitDocuments(STREAM, "orders", sentinel -> false, visited::addAll))
+        assertThat(source.visitDocuments(STREAM.getStreamId(), "orders", sentinel -> false, visited::addAll))
                 .isFalse();
-        assertThat(source.visitDocuments(STREAM, "absent", sentinel -> true, visited::addAll))
+        assertThat(source.visitDocuments(STREAM.getStreamId(), "absent", sentinel -> true, visited::addAll))
                 .isTrue();
-        assertThat(source.visitDocuments(STREAM, "orders", sentinel -> true, visited::addAll))
+        assertThat(source.visitDocuments(STREAM.getStreamId(), "orders", sentinel -> true, visited::addAll))
                 .isTrue();
 
         assertThat(visited.stream().map(Chunk.ScannedDocument::key).sorted().toList())
@@ -160,7 +161,7 @@ class CollectionScanIT extends MongoSourceFixture {
         List<Chunk.ScannedDocument> visited = new ArrayList<>();
 
         try {
-            source.visitDocuments(STREAM, "orders", sentinel -> true, documents -> {
+            source.visitDocuments(STREAM.getStreamId(), "orders", sentinel -> true, documents -> {
                 visited.addAll(documents);
                 server.runAdminCommand("{configureFailPoint: 'maxTimeAlwaysTimeOut', mode: 'alwaysOn'}");
             });
@@ -179,7 +180,7 @@ class CollectionScanIT extends MongoSourceFixture {
                         .mapToObj(id -> new BsonDocument("_id", new BsonInt32(id)).append("text", text))
                         .toList());
 
-        assertThat(source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 100)
+        assertThat(source.readChunk(STREAM.getStreamId(), "orders", KeyRange.ALL, new BsonDocument(), 100)
                         .documents())
                 .hasSize(2);
         assertThat(scanKeys(1, 100, "{}")).hasSize(5);
@@ -194,7 +195,7 @@ class CollectionScanIT extends MongoSourceFixture {
         assertThat(source.countDocuments("orders", 1)).isZero();
         assertThat(source.estimateDocumentCount("orders")).isZero();
         assertThat(source.splitKeyRanges("orders", 4)).containsExactly(KeyRange.ALL);
-        assertThat(source.readChunk(STREAM, "orders", KeyRange.ALL, new BsonDocument(), 10))
+        assertThat(source.readChunk(STREAM.getStreamId(), "orders", KeyRange.ALL, new BsonDocument(), 10))
                 .isEqualTo(new Chunk(sentinel, List.of(), KeyRange.ALL, null, Chunk.ABSENT_IDENTITY));
     }
 
@@ -291,8 +292,9 @@ class CollectionScanIT extends MongoSourceFixture {
 
         assertThat(source.splitKeyRanges("orders", 4))
                 .hasSize(4)
-                .allSatisfy(range -> assertThat(source.readChunk(STREAM, "orders", range, new BsonDocument(), 2000)
-                                .documents())
+                .allSatisfy(range -> assertThat(
+                                source.readChunk(STREAM.getStreamId(), "orders", range, new BsonDocument(), 2000)
+                                        .documents())
                         .hasSizeBetween(400, 600));
         assertThat(scanKeys(4, 1000, "{}")).hasSize(2000);
     }
@@ -326,7 +328,8 @@ class CollectionScanIT extends MongoSourceFixture {
         DocumentKey coveredEnd = DocumentKey.BEFORE_ALL;
         for (KeyRange range : source.splitKeyRanges("orders", rangeCount)) {
             for (KeyRange remaining = range; remaining != null; ) {
-                Chunk chunk = source.readChunk(STREAM, "orders", remaining, BsonDocument.parse(filterJson), chunkSize);
+                Chunk chunk = source.readChunk(
+                        STREAM.getStreamId(), "orders", remaining, BsonDocument.parse(filterJson), chunkSize);
                 assertThat(chunk.coveredRange().start()).isEqualTo(coveredEnd);
                 chunk.documents().stream().map(ScannedDocument::key).forEach(keys::add);
                 coveredEnd = chunk.coveredRange().end();

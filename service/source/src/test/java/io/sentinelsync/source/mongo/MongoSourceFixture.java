@@ -3,7 +3,7 @@ package io.sentinelsync.source.mongo;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One replica set per test class, and a new database per test. */
 abstract class MongoSourceFixture {
-    static final StreamId STREAM = new StreamId(0xabc);
+    static final ShardId STREAM = new ShardId(0xabc);
     static final CollectionFilter FILTER = CollectionFilter.of(List.of("orders"), List.of("log.2_"));
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
@@ -92,7 +92,7 @@ abstract class MongoSourceFixture {
 
     /** Creates the sentinel with the counter 1, and returns the token of that write. */
     ResumeToken writeFirstSentinel() {
-        try (ChangeCursor cursor = source.openCursor(new StreamId(0xf1), CollectionFilter.NONE, null)) {
+        try (ChangeCursor cursor = source.openCursor(new ShardId(0xf1), CollectionFilter.NONE, null)) {
             source.replaceSentinel(null, createSentinel(1, 1));
             return ((SentinelChange) fetchEvents(cursor, 1).get(0)).token();
         }

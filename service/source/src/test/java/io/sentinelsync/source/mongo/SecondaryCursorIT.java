@@ -7,7 +7,7 @@ import com.google.common.collect.Lists;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
@@ -58,7 +58,7 @@ class SecondaryCursorIT extends MongoSourceFixture {
     @Test
     void leavesLaggingSecondariesAndSeparatesReadersAgain() {
         ResumeToken start = writeFirstSentinel();
-        List<StreamId> readerIds = List.of(new StreamId(0x10), new StreamId(0x11));
+        List<ShardId> readerIds = List.of(new ShardId(0x10), new ShardId(0x11));
         try (ReopeningReader first = createReader(readerIds.get(0), 0, start);
                 ReopeningReader second = createReader(readerIds.get(1), 1, start)) {
             readNewBump(first, second);
@@ -101,7 +101,7 @@ class SecondaryCursorIT extends MongoSourceFixture {
         MongoServer chained = SECONDARIES.get(1);
         chained.switchSyncSource(upstream);
         ResumeToken start = writeFirstSentinel();
-        List<StreamId> readerIds = List.of(new StreamId(0x20), new StreamId(0x21));
+        List<ShardId> readerIds = List.of(new ShardId(0x20), new ShardId(0x21));
         try (ReopeningReader first = createReader(readerIds.get(0), 0, start);
                 ReopeningReader second = createReader(readerIds.get(1), 1, start)) {
             readNewBump(first, second);
@@ -194,7 +194,7 @@ class SecondaryCursorIT extends MongoSourceFixture {
         }
     }
 
-    private ReopeningReader createReader(StreamId readerId, int readerIndex, ResumeToken start) {
+    private ReopeningReader createReader(ShardId readerId, int readerIndex, ResumeToken start) {
         return new ReopeningReader(
                 start, token -> source.openSharedCursor(readerId, readerIndex, CollectionFilter.NONE, token));
     }
@@ -207,14 +207,14 @@ class SecondaryCursorIT extends MongoSourceFixture {
     }
 
     private MongoServer findServerOfNewReader(MongoSource reader, int readerIndex) {
-        var readerId = new StreamId(++lastReaderId);
+        var readerId = new ShardId(++lastReaderId);
         ChangeCursor cursor = reader.openSharedCursor(readerId, readerIndex, CollectionFilter.NONE, null);
         try (cursor) {
             return findServer(readerId);
         }
     }
 
-    private MongoServer findServer(StreamId readerId) {
+    private MongoServer findServer(ShardId readerId) {
         return Stream.concat(Stream.of(server), SECONDARIES.stream())
                 .filter(member -> member.hasCursor(database, readerId))
                 .findFirst()

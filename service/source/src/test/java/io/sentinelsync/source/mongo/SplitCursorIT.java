@@ -8,7 +8,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
@@ -47,7 +47,7 @@ class SplitCursorIT extends MongoSourceFixture {
         await().atMost(TIMEOUT).until(() -> countServerCursors() == 0);
 
         List<ChangeEvent> expected;
-        try (ChangeCursor cursor = source.openCursor(new StreamId(7), FILTER, token)) {
+        try (ChangeCursor cursor = source.openCursor(new ShardId(7), FILTER, token)) {
             expected = fetchUntilDrop(cursor);
         }
         try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, token)) {

@@ -237,7 +237,7 @@ public final class ReplicaRouter {
                     StorageError.STORAGE_UNAVAILABLE,
                     ("No storage replica answered for streamId=%s at logIndex=%d within %d s (%s). Clients cannot catch up until one does. "
                                     + "Remedy: restart or replace the failed storage nodes.")
-                            .formatted(point.streamId(), point.logIndex(), READ_TIMEOUT.toSeconds(), lastFailure)));
+                            .formatted(point.shardId(), point.logIndex(), READ_TIMEOUT.toSeconds(), lastFailure)));
         }
 
         private Future<?> scheduleTask(Duration delay, Runnable task) {

@@ -9,7 +9,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.storage.LostStream;
 import io.sentinelsync.storage.NodeStatistics;
 import io.sentinelsync.storage.ReplicaStatistics;
@@ -31,7 +31,7 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
      *
      * @param recentIndexes a recent log index of each stream. A replica below it can be behind the purged log
      */
-    public PartitionMap releaseLeavingNodes(Map<StreamId, Long> recentIndexes) {
+    public PartitionMap releaseLeavingNodes(Map<ShardId, Long> recentIndexes) {
         PartitionMap map = PartitionMap.readFrom(metadata);
         List<PartitionMap.Assignment> assignments = new ArrayList<>(map.assignments());
         for (int partition = 0; partition < assignments.size(); partition++) {
@@ -44,13 +44,13 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
     }
 
     /** Returns the partitions whose nodes all lack a usable copy, or are unreachable and due for replacement. */
-    public List<Integer> findLostPartitions(StreamId streamId) {
+    public List<Integer> findLostPartitions(ShardId shardId) {
         PartitionMap map = PartitionMap.readFrom(metadata);
         return IntStream.range(0, Buckets.PARTITION_COUNT)
                 .filter(partition -> {
                     List<NodeId> nodes = map.assignments().get(partition).listNodes();
                     return !nodes.isEmpty()
-                            && nodes.stream().allMatch(nodeId -> isCopyAbsent(nodeId, streamId, partition));
+                            && nodes.stream().allMatch(nodeId -> isCopyAbsent(nodeId, shardId, partition));
                 })
                 .boxed()
                 .toList();
@@ -68,7 +68,7 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
         for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
             int[] copyCounts = new int[Buckets.PARTITION_COUNT];
             List<ReplicaStatistics> replicas = statistics.values().stream()
-                    .flatMap(node -> node.findReplica(stream.id()).stream())
+                    .flatMap(node -> node.findReplica(stream.getOnlyShard()).stream())
                     .toList();
             // A replica on an empty disk claims its partitions at index 0, until it learns that the log is purged.
             boolean isNewStream = replicas.stream().allMatch(replica -> replica.appliedIndex() == 0);
@@ -82,7 +82,7 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
         return underReplicated.cardinality();
     }
 
-    private boolean hasCurrentCopies(int partition, List<NodeId> owners, Map<StreamId, Long> recentIndexes) {
+    private boolean hasCurrentCopies(int partition, List<NodeId> owners, Map<ShardId, Long> recentIndexes) {
         long mapVersion = PartitionMap.readFrom(metadata).version();
         for (NodeId owner : owners) {
             // An owner that has this version of the map also takes the partition for a stream that is created later.
@@ -91,8 +91,8 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
                 return false;
             }
             for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
-                long recentIndex = recentIndexes.getOrDefault(stream.id(), Long.MAX_VALUE);
-                boolean isCurrent = findReplica(owner, stream.id())
+                long recentIndex = recentIndexes.getOrDefault(stream.getOnlyShard(), Long.MAX_VALUE);
+                boolean isCurrent = findReplica(owner, stream.getOnlyShard())
                         .filter(replica ->
                                 replica.partitions().contains(partition) && replica.appliedIndex() >= recentIndex)
                         .isPresent();
@@ -107,29 +107,29 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
         return true;
     }
 
-    private boolean isCopyAbsent(NodeId nodeId, StreamId streamId, int partition) {
+    private boolean isCopyAbsent(NodeId nodeId, ShardId shardId, int partition) {
         if (!statistics.containsKey(nodeId)) {
             return metadata.get(NodeRecord.TABLE.getKey(nodeId))
                     .map(NodeRecord::needsReplacement)
                     .orElse(true);
         }
-        return findReplica(nodeId, streamId)
-                .filter(replica -> (replica.behindLog() && canReachAllMembers(streamId))
+        return findReplica(nodeId, shardId)
+                .filter(replica -> (replica.behindLog() && canReachAllMembers(shardId))
                         || (!replica.partitions().contains(partition)
                                 && !replica.copyingPartitions().contains(partition)))
                 .isPresent();
     }
 
-    private boolean canReachAllMembers(StreamId streamId) {
-        return metadata.get(StreamPlacement.TABLE.getKey(streamId)).stream()
+    private boolean canReachAllMembers(ShardId shardId) {
+        return metadata.get(StreamPlacement.TABLE.getKey(shardId)).stream()
                 .flatMap(placement -> placement.members().stream())
                 .allMatch(member -> liveness.isAlive(member.id()));
     }
 
     /** Ignores a replica that follows another version of the map, because it can be about to take or drop partitions. */
-    private Optional<ReplicaStatistics> findReplica(NodeId nodeId, StreamId streamId) {
+    private Optional<ReplicaStatistics> findReplica(NodeId nodeId, ShardId shardId) {
         return Optional.ofNullable(statistics.get(nodeId))
-                .flatMap(node -> node.findReplica(streamId))
+                .flatMap(node -> node.findReplica(shardId))
                 .filter(replica ->
                         replica.mapVersion() == PartitionMap.readFrom(metadata).version());
     }

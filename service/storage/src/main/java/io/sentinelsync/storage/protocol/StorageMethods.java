@@ -1,9 +1,10 @@
 package io.sentinelsync.storage.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.storage.BucketPage;
@@ -20,13 +21,13 @@ import java.util.Set;
 /** The procedures of a storage node. The suffix of each name is the version of its wire format. */
 public final class StorageMethods {
     /** Requests a view of some of {@code partitions} that includes the log entry {@code minIndex}. */
-    public record OpenCopyRequest(StreamId streamId, Set<Integer> partitions, long minIndex) {}
+    public record OpenCopyRequest(@JsonProperty("streamId") ShardId shardId, Set<Integer> partitions, long minIndex) {}
 
     /** A view of {@code partitions} at {@code head}. It expires after its last chunk, or when it is left idle. */
     public record CopySession(long sessionId, Set<Integer> partitions, StreamHead head) {}
 
     /** Chunks must be read in order from 0, each once. An empty chunk ends the session. */
-    public record ChunkRequest(StreamId streamId, long sessionId, long chunkIndex) {}
+    public record ChunkRequest(@JsonProperty("streamId") ShardId shardId, long sessionId, long chunkIndex) {}
 
     /** Summaries are small and delay a client's first checkpoint, so they do not queue behind pages and copies. */
     public static final RpcMethod<ReadRequest<String>, List<Optional<BucketSummary>>> READ_SUMMARIES = createReadMethod(

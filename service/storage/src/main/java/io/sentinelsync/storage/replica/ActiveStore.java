@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.storage.ReplicaStatistics;
 import io.sentinelsync.storage.StorageError;
@@ -38,7 +38,7 @@ final class ActiveStore {
     private static final Duration INDEX_TIMEOUT = Duration.ofSeconds(1);
 
     private final ReplicaEnvironment environment;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final BucketStore store;
     private final Executor replicaExecutor;
     private final BiConsumer<ActiveStore, Throwable> onFailure;
@@ -60,13 +60,13 @@ final class ActiveStore {
     /** {@code canReplayLog} is false if the start of the log is known to be purged. */
     ActiveStore(
             ReplicaEnvironment environment,
-            StreamId streamId,
+            ShardId shardId,
             BucketStore store,
             boolean canReplayLog,
             Executor replicaExecutor,
             BiConsumer<ActiveStore, Throwable> onFailure) {
         this.environment = environment;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.store = store;
         this.canReplayLog = canReplayLog
                 && store.getHead().equals(StreamHead.INITIAL)
@@ -75,9 +75,9 @@ final class ActiveStore {
         this.onFailure = onFailure;
         maintenance = new StoreMaintenance(environment, store, this::reportFailure);
         follower = new FeedFollower(
-                environment, streamId, store, replicaExecutor, maintenance::recordAppliedEntry, this::reportFailure);
+                environment, shardId, store, replicaExecutor, maintenance::recordAppliedEntry, this::reportFailure);
         copier = new PartitionCopier(
-                environment, streamId, store, follower, this::invokeOnReplicaThread, this::reportFailure);
+                environment, shardId, store, follower, this::invokeOnReplicaThread, this::reportFailure);
         peerCheckTask = new BackgroundTask(environment.backgroundExecutor, this::reportFailure);
         copyTask = new BackgroundTask(environment.backgroundExecutor, this::reportFailure);
     }
@@ -116,7 +116,7 @@ final class ActiveStore {
             copyTask.start(() -> copier.openSessions(missing));
         }
         environment.copySource.closeIdleSessions();
-        ResumeFloor floor = ResumeFloor.readFrom(metadata, streamId);
+        ResumeFloor floor = ResumeFloor.readFrom(metadata, shardId.getStreamId());
         if (floorUpdate.isDone() && floor.exposesUncheckedHistory(metadata, store.getHead())) {
             floorUpdate = raiseFloor(store.getHead());
         }
@@ -137,7 +137,7 @@ final class ActiveStore {
                                 throw new ServiceException(
                                         StorageError.REPLICA_UNAVAILABLE,
                                         "The replica of streamId=%s is at appliedIndex=%d, below logIndex=%d."
-                                                .formatted(streamId, appliedIndex, logIndex));
+                                                .formatted(shardId, appliedIndex, logIndex));
                             }
                             try {
                                 return task.get();
@@ -159,7 +159,7 @@ final class ActiveStore {
             throw new ServiceException(
                     StorageError.REPLICA_UNAVAILABLE,
                     "The replica of streamId=%s is at head=%s, below throughOpId=%d."
-                            .formatted(streamId, head, throughOpId));
+                            .formatted(shardId, head, throughOpId));
         }
         try (StoreView view = store.openView()) {
             return query.apply(view, getReadBounds(head, throughOpId));
@@ -182,7 +182,7 @@ final class ActiveStore {
         PartitionState partitions = store.getPartitions();
         CompactionBounds bounds = maintenance.getBounds();
         return new ReplicaStatistics(
-                streamId,
+                shardId,
                 current.mapVersion(),
                 store.getHead().position().index(),
                 maintenance.getFlushedIndex(),
@@ -221,7 +221,7 @@ final class ActiveStore {
     }
 
     private synchronized void checkOpen() {
-        checkState(!closed, "The store of streamId=%s is closed", streamId);
+        checkState(!closed, "The store of streamId=%s is closed", shardId);
     }
 
     /**
@@ -230,7 +230,7 @@ final class ActiveStore {
      */
     private CompactionBounds getReadBounds(StreamHead head, long throughOpId) {
         MetadataView metadata = environment.cluster.metadata().getView();
-        ResumeFloor floor = ResumeFloor.readFrom(metadata, streamId);
+        ResumeFloor floor = ResumeFloor.readFrom(metadata, shardId.getStreamId());
         CompactionBounds bounds = maintenance.getBounds();
         return new CompactionBounds(
                 bounds.horizonOpId(),
@@ -242,7 +242,7 @@ final class ActiveStore {
     /** The first replica that commits the floor sets it for all. After a failure, the next reconciliation tries again. */
     private CompletableFuture<?> raiseFloor(StreamHead head) {
         return environment.cluster.metadata().update((metadata, changes) -> {
-            ResumeFloor floor = ResumeFloor.readFrom(metadata, streamId);
+            ResumeFloor floor = ResumeFloor.readFrom(metadata, shardId.getStreamId());
             if (floor.exposesUncheckedHistory(metadata, head)) {
                 floor.raiseTo(head, changes);
             }
@@ -252,7 +252,7 @@ final class ActiveStore {
     /** A store that is behind the purged log cannot become current, so its partitions do not count as copies. */
     private void reportProgress(boolean isUnused) {
         environment.feeds.reportProgress(
-                streamId,
+                shardId,
                 new StorageProgress(
                         isUnused ? Long.MAX_VALUE : maintenance.getFlushedIndex(),
                         store.getHead().position().index(),

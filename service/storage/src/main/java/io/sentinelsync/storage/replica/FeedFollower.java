@@ -2,7 +2,7 @@ package io.sentinelsync.storage.replica;
 
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
@@ -21,7 +21,7 @@ final class FeedFollower {
     private static final Duration RESUBSCRIBE_DELAY = Duration.ofSeconds(1);
 
     private final ReplicaEnvironment environment;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final BucketStore store;
     private final Executor replicaExecutor;
     private final Consumer<FeedEntry> onApplied;
@@ -33,13 +33,13 @@ final class FeedFollower {
 
     FeedFollower(
             ReplicaEnvironment environment,
-            StreamId streamId,
+            ShardId shardId,
             BucketStore store,
             Executor replicaExecutor,
             Consumer<FeedEntry> onApplied,
             Consumer<Throwable> onFailure) {
         this.environment = environment;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.store = store;
         this.replicaExecutor = replicaExecutor;
         this.onApplied = onApplied;
@@ -79,7 +79,7 @@ final class FeedFollower {
         if (!partitions.isEmpty()) {
             var created = new Subscription(partitions);
             subscription = created;
-            created.feed = environment.feeds.subscribePartitions(streamId, partitions, position, created);
+            created.feed = environment.feeds.subscribePartitions(shardId, partitions, position, created);
         }
     }
 

@@ -7,7 +7,7 @@ import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.storage.NodeStatistics;
 import io.sentinelsync.storage.StorageError;
@@ -46,7 +46,7 @@ final class PartitionCopier {
 
     private final ReplicaEnvironment environment;
     private final ClusterClient cluster;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final BucketStore store;
     private final FeedFollower follower;
     private final Consumer<Runnable> replicaInvoker;
@@ -63,14 +63,14 @@ final class PartitionCopier {
     /** {@code replicaInvoker} runs a task on the replica's thread and waits for it. {@code onFailure} gets failures of the local store. */
     PartitionCopier(
             ReplicaEnvironment environment,
-            StreamId streamId,
+            ShardId shardId,
             BucketStore store,
             FeedFollower follower,
             Consumer<Runnable> replicaInvoker,
             Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
         this.environment = environment;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.store = store;
         this.follower = follower;
         this.replicaInvoker = replicaInvoker;
@@ -127,7 +127,7 @@ final class PartitionCopier {
         List<NodeStatistics> nodes = new ArrayList<>(inventory.statistics().values());
         Collections.shuffle(nodes);
         for (NodeStatistics node : nodes) {
-            node.findReplica(streamId)
+            node.findReplica(shardId)
                     .filter(replica -> !replica.behindLog() && replica.appliedIndex() >= minIndex)
                     .ifPresent(replica -> copies.put(node.nodeId(), PartitionSets.toBitSet(replica.partitions())));
         }
@@ -175,8 +175,7 @@ final class PartitionCopier {
             store.flush();
             replicaInvoker.accept(() -> store.finishImport(partitions));
             store.flush();
-            LOG.info(
-                    "Copied partitionCount={} of streamId={} from node={}", partitions.cardinality(), streamId, source);
+            LOG.info("Copied partitionCount={} of streamId={} from node={}", partitions.cardinality(), shardId, source);
         } catch (RuntimeException e) {
             logPeerFailure(source, e);
             Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
@@ -194,7 +193,7 @@ final class PartitionCopier {
         }
         LOG.warn(
                 "A copy of streamId={} from node={} failed and will be retried: {}",
-                streamId,
+                shardId,
                 source,
                 ServiceException.from(failure).getMessage());
     }
@@ -202,7 +201,7 @@ final class PartitionCopier {
     /** Runs on the replica's thread, which pauses the feed. */
     private StorageMethods.CopySession openSession(NodeId source, BitSet missing) {
         var request = new StorageMethods.OpenCopyRequest(
-                streamId,
+                shardId,
                 PartitionSets.toSet(missing),
                 store.getHead().position().index());
         StorageMethods.CopySession session =
@@ -217,7 +216,7 @@ final class PartitionCopier {
         LongFunction<CompletableFuture<Bytes>> requestChunk = chunkIndex -> callSource(
                 source,
                 StorageMethods.READ_CHUNK,
-                new StorageMethods.ChunkRequest(streamId, session.sessionId(), chunkIndex),
+                new StorageMethods.ChunkRequest(shardId, session.sessionId(), chunkIndex),
                 CHUNK_TIMEOUT);
         try (var partitionImport = new PartitionImport(store)) {
             Bytes chunk = awaitResponse(requestChunk.apply(0));

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.StorageError;
@@ -41,11 +41,11 @@ public final class RequestHandlers implements AutoCloseable {
 
     private record Pool(Executor executor, Semaphore permits, Timer timer) {}
 
-    private final Function<StreamId, Optional<StreamReplica>> replicas;
+    private final Function<ShardId, Optional<StreamReplica>> replicas;
     private final MeterRegistry meters;
     private final List<ExecutorService> executors = new ArrayList<>();
 
-    public RequestHandlers(ReplicaEnvironment environment, Function<StreamId, Optional<StreamReplica>> replicas) {
+    public RequestHandlers(ReplicaEnvironment environment, Function<ShardId, Optional<StreamReplica>> replicas) {
         this.replicas = replicas;
         meters = environment.meters;
         Pool summaries = createPool("summary");
@@ -80,14 +80,13 @@ public final class RequestHandlers implements AutoCloseable {
                                         cursor,
                                         request.point().throughOpId(),
                                         createRowReader(
-                                                environment, request.point().streamId())))
+                                                environment, request.point().shardId())))
                                 .toList()));
         rpc.register(
-                StorageMethods.OPEN_COPY,
-                request -> getStore(request.streamId()).openCopySession(request));
+                StorageMethods.OPEN_COPY, request -> getStore(request.shardId()).openCopySession(request));
         rpc.register(
                 StorageMethods.READ_CHUNK,
-                request -> getStore(request.streamId())
+                request -> getStore(request.shardId())
                         .runAtIndex(
                                 0, environment.backgroundExecutor, () -> environment.copySource.readChunk(request)));
     }
@@ -99,7 +98,7 @@ public final class RequestHandlers implements AutoCloseable {
 
     private <R> CompletableFuture<R> serveRead(
             Pool pool, ReadPoint point, BiFunction<StoreView, CompactionBounds, R> query) {
-        ActiveStore store = getStore(point.streamId());
+        ActiveStore store = getStore(point.shardId());
         if (!pool.permits().tryAcquire()) {
             throw createOverloadError();
         }
@@ -117,20 +116,20 @@ public final class RequestHandlers implements AutoCloseable {
     }
 
     /** The result blocks while it reads a dictionary that this node's copy of the metadata lacks. */
-    private static Function<Operation, Bytes> createRowReader(ReplicaEnvironment environment, StreamId streamId) {
-        var decompressor = new RowDecompressor(streamId, environment.cluster.metadata());
+    private static Function<Operation, Bytes> createRowReader(ReplicaEnvironment environment, ShardId shardId) {
+        var decompressor = new RowDecompressor(shardId.getStreamId(), environment.cluster.metadata());
         return put -> {
             decompressor.loadDictionaries(List.of(put)).join();
             return decompressor.decompressRow(put.data());
         };
     }
 
-    private ActiveStore getStore(StreamId streamId) {
-        return replicas.apply(streamId)
+    private ActiveStore getStore(ShardId shardId) {
+        return replicas.apply(shardId)
                 .flatMap(StreamReplica::getActiveStore)
                 .orElseThrow(() -> new ServiceException(
                         StorageError.REPLICA_UNAVAILABLE,
-                        "The node has no open replica of streamId=%s.".formatted(streamId)));
+                        "The node has no open replica of streamId=%s.".formatted(shardId)));
     }
 
     private Pool createPool(String kind) {

@@ -5,7 +5,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.storage.ReplicaStatistics;
@@ -36,18 +36,18 @@ public final class StreamReplica {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
     private final ReplicaEnvironment environment;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final Path directory;
     private final ScheduledExecutorService executor;
     private volatile @Nullable ActiveStore activeStore;
     private boolean awaitsDiskSpace;
 
-    public StreamReplica(ReplicaEnvironment environment, StreamId streamId, Path directory) {
+    public StreamReplica(ReplicaEnvironment environment, ShardId shardId, Path directory) {
         this.environment = environment;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.directory = directory;
         executor =
-                Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("storage-" + streamId + "-%d"));
+                Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("storage-" + shardId + "-%d"));
         environment.replicaCount.incrementAndGet();
         submitTask(() -> openStore(true));
         PeriodicTasks.scheduleTask(
@@ -88,7 +88,7 @@ public final class StreamReplica {
         try {
             activeStore = new ActiveStore(
                     environment,
-                    streamId,
+                    shardId,
                     store,
                     canReplayLog,
                     executor,
@@ -149,7 +149,7 @@ public final class StreamReplica {
             LOG.warn(
                     "{}: The store of streamId={} is closed until the disk has room, and then continues from its last flush.",
                     failure.getCode(),
-                    streamId);
+                    shardId);
             Optional<ActiveStore> closing = getActiveStore();
             activeStore = null;
             closing.ifPresent(store -> store.close(false));
@@ -166,7 +166,7 @@ public final class StreamReplica {
         if (!isPurged || getActiveStore().filter(ActiveStore::isAtStart).isEmpty()) {
             environment.events.recordEvent(
                     StorageError.REPLICA_DISCARDED,
-                    streamId,
+                    shardId.getStreamId(),
                     "node=%s deletes its copy and rebuilds it from the log or from peers, which serve reads meanwhile. Cause: %s: %s"
                             .formatted(environment.cluster.nodeId(), failure.getCode(), failure.getMessage()));
         }

@@ -14,7 +14,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.storage.LostStream;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.StorageSettings;
@@ -56,8 +56,8 @@ public final class PartitionController implements AutoCloseable {
     private final int copyCount;
     private final ScheduledExecutorService executor =
             Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("storage-controller-%d"));
-    private final Map<StreamId, Integer> lossCounts = new HashMap<>();
-    private final Map<StreamId, Long> headIndexes = new ConcurrentHashMap<>();
+    private final Map<ShardId, Integer> lossCounts = new HashMap<>();
+    private final Map<ShardId, Long> headIndexes = new ConcurrentHashMap<>();
     private final AtomicInteger underReplicatedCount = new AtomicInteger();
     private long plannedMetadataVersion = -1;
 
@@ -131,42 +131,43 @@ public final class PartitionController implements AutoCloseable {
 
     private void inspectCopies() {
         MetadataView metadata = cluster.metadata().getView();
-        Map<StreamId, Long> recentIndexes = Map.copyOf(headIndexes);
+        Map<ShardId, Long> recentIndexes = Map.copyOf(headIndexes);
         headIndexes.clear();
         if (PartitionMap.readFrom(metadata).countMovingPartitions() > 0) {
             // The next inspection uses these, when a healthy replica has had time to reach them.
             for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
                 Futures.onSuccess(
-                        feeds.readLatestHead(stream.id()),
-                        head -> headIndexes.put(stream.id(), head.position().index()));
+                        feeds.readLatestHead(stream.getOnlyShard()),
+                        head -> headIndexes.put(
+                                stream.getOnlyShard(), head.position().index()));
             }
         }
         CopyInventory inventory = NodeCalls.collectInventory(cluster, metadata).join();
         underReplicatedCount.set(inventory.countUnderReplicatedPartitions(copyCount));
         lossCounts
                 .keySet()
-                .removeIf(streamId ->
-                        metadata.get(StreamRecord.TABLE.getKey(streamId)).isEmpty());
+                .removeIf(shardId -> StreamRecord.findByShard(metadata, shardId).isEmpty());
         metadata.list(StreamRecord.TABLE)
-                .forEach(stream -> updateLoss(stream.id(), inventory.findLostPartitions(stream.id())));
+                .forEach(stream ->
+                        updateLoss(stream.getOnlyShard(), inventory.findLostPartitions(stream.getOnlyShard())));
         replaceMap(metadata, inventory.releaseLeavingNodes(recentIndexes));
     }
 
-    private void updateLoss(StreamId streamId, List<Integer> lostPartitions) {
-        MetadataKey<LostStream> key = LostStream.TABLE.getKey(streamId);
+    private void updateLoss(ShardId shardId, List<Integer> lostPartitions) {
+        MetadataKey<LostStream> key = LostStream.TABLE.getKey(shardId.getStreamId());
         if (lostPartitions.isEmpty()) {
-            lossCounts.remove(streamId);
+            lossCounts.remove(shardId);
             return;
         }
-        var loss = new LostStream(streamId, lostPartitions);
-        if (lossCounts.merge(streamId, 1, Integer::sum) >= INSPECTIONS_BEFORE_LOSS
+        var loss = new LostStream(shardId.getStreamId(), lostPartitions);
+        if (lossCounts.merge(shardId, 1, Integer::sum) >= INSPECTIONS_BEFORE_LOSS
                 && !cluster.metadata().getView().get(key).equals(Optional.of(loss))) {
             cluster.metadata()
                     .update((metadata, changes) -> changes.put(key, loss))
                     .join();
             events.recordEvent(
                     StorageError.PARTITION_LOST,
-                    streamId,
+                    shardId.getStreamId(),
                     "No copy of partitionCount=%d remains. The stream is rebuilt from the source under a new ID; clients keep their data and then download it again."
                             .formatted(lostPartitions.size()));
         }

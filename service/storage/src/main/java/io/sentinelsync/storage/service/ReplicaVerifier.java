@@ -7,7 +7,7 @@ import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.RowCursor;
@@ -54,13 +54,13 @@ public final class ReplicaVerifier {
 
     private final ClusterClient cluster;
     private final Feeds feeds;
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final Listener listener;
 
-    public ReplicaVerifier(ClusterClient cluster, Feeds feeds, StreamId streamId, Listener listener) {
+    public ReplicaVerifier(ClusterClient cluster, Feeds feeds, ShardId shardId, Listener listener) {
         this.cluster = cluster;
         this.feeds = feeds;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.listener = listener;
     }
 
@@ -102,7 +102,7 @@ public final class ReplicaVerifier {
             failure = "";
             var request = new ReadRequest<>(
                     ReadPoint.atCheckpoint(
-                            streamId, feeds.readLatestHead(streamId).join()),
+                            shardId, feeds.readLatestHead(shardId).join()),
                     List.of(cursor),
                     0);
             var calls = Maps.toMap(
@@ -128,7 +128,7 @@ public final class ReplicaVerifier {
             throw new ServiceException(
                     StorageError.STORAGE_UNAVAILABLE,
                     "No copy of partition=%d of streamId=%s answered. %s"
-                            .formatted(cursor.partition(), streamId, failure));
+                            .formatted(cursor.partition(), shardId, failure));
         }
         return pages;
     }

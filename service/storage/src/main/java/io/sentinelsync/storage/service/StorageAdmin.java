@@ -50,7 +50,7 @@ public final class StorageAdmin {
      * has changed since its position.
      */
     public CompletableFuture<Long> expireHistory(StreamId streamId) {
-        return feeds.readLatestHead(streamId)
+        return feeds.readLatestHead(streamId.getOnlyShard())
                 .thenCompose(head -> cluster.metadata()
                         .update((metadata, changes) ->
                                 ResumeFloor.readFrom(metadata, streamId).raiseTo(head, changes))
@@ -62,7 +62,7 @@ public final class StorageAdmin {
                 .thenComposeAsync(
                         inventory -> {
                             boolean isPending = inventory.statistics().values().stream()
-                                    .flatMap(node -> node.findReplica(streamId).stream())
+                                    .flatMap(node -> node.findReplica(streamId.getOnlyShard()).stream())
                                     .anyMatch(replica -> replica.floorOpId() < floorOpId);
                             if (isPending && remainingPollCount == 0) {
                                 throw new ServiceException(

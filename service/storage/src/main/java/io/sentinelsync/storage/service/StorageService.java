@@ -16,7 +16,7 @@ import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.Futures;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.storage.NodeStatistics;
@@ -56,8 +56,8 @@ public final class StorageService implements AutoCloseable {
     private final Path directory;
     private final ReplicaEnvironment environment;
     private final RequestHandlers handlers;
-    private final Map<StreamId, StreamReplica> replicas = new ConcurrentHashMap<>();
-    private final Map<StreamId, CompletableFuture<?>> stoppingReplicas = new ConcurrentHashMap<>();
+    private final Map<ShardId, StreamReplica> replicas = new ConcurrentHashMap<>();
+    private final Map<ShardId, CompletableFuture<?>> stoppingReplicas = new ConcurrentHashMap<>();
     private final ExecutorService statisticsExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("storage-statistics-%d"));
     private final Metadata.Subscription subscription;
@@ -80,7 +80,7 @@ public final class StorageService implements AutoCloseable {
         directory = settings.directory();
         environment = new ReplicaEnvironment(
                 cluster, events, meters, diskBudget, backgroundBudget, onFatalError, feeds, resources, settings);
-        handlers = new RequestHandlers(environment, streamId -> Optional.ofNullable(replicas.get(streamId)));
+        handlers = new RequestHandlers(environment, shardId -> Optional.ofNullable(replicas.get(shardId)));
         deleteOrphanedStores(cluster.metadata().getView());
         cluster.rpc()
                 .register(
@@ -109,7 +109,7 @@ public final class StorageService implements AutoCloseable {
         subscription.close();
         synchronized (this) {
             closed = true;
-            List.copyOf(replicas.keySet()).forEach(streamId -> stopReplica(streamId, false));
+            List.copyOf(replicas.keySet()).forEach(shardId -> stopReplica(shardId, false));
         }
         stoppingReplicas.values().forEach(CompletableFuture::join);
         statisticsExecutor.shutdown();
@@ -121,29 +121,30 @@ public final class StorageService implements AutoCloseable {
         if (closed) {
             return;
         }
-        Set<StreamId> streamIds =
-                metadata.list(StreamRecord.TABLE).stream().map(StreamRecord::id).collect(Collectors.toSet());
-        Sets.difference(replicas.keySet(), streamIds).immutableCopy().forEach(streamId -> stopReplica(streamId, true));
-        for (StreamId streamId : streamIds) {
-            replicas.computeIfAbsent(streamId, id -> new StreamReplica(environment, id, getStoreDirectory(id)))
+        Set<ShardId> shardIds = metadata.list(StreamRecord.TABLE).stream()
+                .map(StreamRecord::getOnlyShard)
+                .collect(Collectors.toSet());
+        Sets.difference(replicas.keySet(), shardIds).immutableCopy().forEach(shardId -> stopReplica(shardId, true));
+        for (ShardId shardId : shardIds) {
+            replicas.computeIfAbsent(shardId, id -> new StreamReplica(environment, id, getStoreDirectory(id)))
                     .requestReconciliation();
         }
     }
 
-    private void stopReplica(StreamId streamId, boolean deleteData) {
-        CompletableFuture<?> stopped = requireNonNull(replicas.remove(streamId))
+    private void stopReplica(ShardId shardId, boolean deleteData) {
+        CompletableFuture<?> stopped = requireNonNull(replicas.remove(shardId))
                 .stop(deleteData)
                 .handle((ignored, failure) -> {
                     if (failure != null) {
                         LOG.warn(
                                 "The replica of streamId={} did not stop cleanly; the next start recovers or deletes it",
-                                streamId,
+                                shardId,
                                 failure);
                     }
                     return true;
                 });
-        stoppingReplicas.put(streamId, stopped);
-        Futures.logFailure(stopped.thenRun(() -> stoppingReplicas.remove(streamId)));
+        stoppingReplicas.put(shardId, stopped);
+        Futures.logFailure(stopped.thenRun(() -> stoppingReplicas.remove(shardId)));
     }
 
     /** Frees the streams that were deleted while this node was down. */
@@ -152,7 +153,7 @@ public final class StorageService implements AutoCloseable {
             return;
         }
         List<Path> expected = metadata.list(StreamRecord.TABLE).stream()
-                .map(stream -> getStoreDirectory(stream.id()))
+                .map(stream -> getStoreDirectory(stream.getOnlyShard()))
                 .toList();
         try {
             MoreFiles.listFiles(directory).stream()
@@ -164,8 +165,8 @@ public final class StorageService implements AutoCloseable {
         }
     }
 
-    private Path getStoreDirectory(StreamId streamId) {
-        return directory.resolve(DIRECTORY_PREFIX + streamId);
+    private Path getStoreDirectory(ShardId shardId) {
+        return directory.resolve(DIRECTORY_PREFIX + shardId);
     }
 
     private void registerGauge(String name, ToLongFunction<ReplicaStatistics> value) {

@@ -10,7 +10,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.storage.NodeStatistics;
 import io.sentinelsync.storage.ReplicaStatistics;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CopyInventoryTest {
-    private static final StreamId STREAM_ID = new StreamId(1);
+    private static final ShardId STREAM_ID = new ShardId(1);
     private static final Set<Integer> ALL_PARTITIONS =
             IntStream.range(0, Buckets.PARTITION_COUNT).boxed().collect(Collectors.toSet());
 
@@ -36,7 +36,9 @@ class CopyInventoryTest {
     /** Each node reports all partitions as complete, at its element of {@code appliedIndexes}. */
     private static int countUnderReplicatedPartitions(long... appliedIndexes) {
         var changes = new MetadataChanges();
-        changes.put(StreamRecord.TABLE.getKey(STREAM_ID), new StreamRecord(STREAM_ID, "default", 1, "", false));
+        changes.put(
+                StreamRecord.TABLE.getKey(STREAM_ID),
+                new StreamRecord(STREAM_ID.getStreamId(), "default", 1, "", false));
         Map<NodeId, NodeStatistics> statistics = new HashMap<>();
         for (long appliedIndex : appliedIndexes) {
             var id = new NodeId("n" + statistics.size());

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.storage.ModelStream;
 import io.sentinelsync.storage.engine.BucketStore;
@@ -46,6 +46,6 @@ class CopySourceTest {
     }
 
     private static Bytes readChunk(CopySource source, long sessionId, long chunkIndex) {
-        return source.readChunk(new StorageMethods.ChunkRequest(new StreamId(1), sessionId, chunkIndex));
+        return source.readChunk(new StorageMethods.ChunkRequest(new ShardId(1), sessionId, chunkIndex));
     }
 }

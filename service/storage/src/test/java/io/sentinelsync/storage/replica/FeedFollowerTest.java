@@ -6,7 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.DiskBudget;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.storage.FakeFeeds;
 import io.sentinelsync.storage.ModelStream;
@@ -51,7 +51,7 @@ class FeedFollowerTest {
             var maintenance = new StoreMaintenance(environment, store, failure -> {});
             var follower = new FeedFollower(
                     environment,
-                    new StreamId(1),
+                    new ShardId(1),
                     store,
                     replicaTasks::add,
                     maintenance::recordAppliedEntry,
@@ -103,8 +103,8 @@ class FeedFollowerTest {
                         resources,
                         new StorageSettings(directory, 1, interval, interval, interval, 1, interval))) {
             store.initializePartitions(PartitionSets.toBitSet(Set.of(Buckets.getPartition("manuals"))));
-            var follower = new FeedFollower(
-                    environment, new StreamId(1), store, replicaTasks::add, entry -> {}, failure -> {});
+            var follower =
+                    new FeedFollower(environment, new ShardId(1), store, replicaTasks::add, entry -> {}, failure -> {});
             model.putRow("manuals", 0, 100);
             long committedIndex = model.commitEntry(true).head().position().index();
             follower.updateSubscription();

@@ -8,7 +8,7 @@ import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
@@ -62,7 +62,7 @@ final class BucketFeedClient implements BucketFeed {
         }
     }
 
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final Rpc rpc;
     private final MemberLocator locator;
     private final AtomicLong seenIndex;
@@ -86,7 +86,7 @@ final class BucketFeedClient implements BucketFeed {
     private volatile boolean isClosed;
 
     BucketFeedClient(
-            StreamId streamId,
+            ShardId shardId,
             Rpc rpc,
             MemberLocator locator,
             Map<Long, Consumer<Push>> receivers,
@@ -96,7 +96,7 @@ final class BucketFeedClient implements BucketFeed {
             Timer stageTimer,
             TraceLog trace) {
         this.trace = trace;
-        this.streamId = streamId;
+        this.shardId = shardId;
         this.rpc = rpc;
         this.locator = locator;
         this.seenIndex = seenIndex;
@@ -104,7 +104,7 @@ final class BucketFeedClient implements BucketFeed {
         this.executor = executor;
         this.listener = listener;
         this.stageTimer = stageTimer;
-        filter = new BucketFilter(streamId, this::scheduleUpdate);
+        filter = new BucketFilter(shardId, this::scheduleUpdate);
         timer = PeriodicTasks.scheduleAligned(
                 rpc.getControlLoop(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
         executor.execute(this::handleTick);
@@ -169,7 +169,7 @@ final class BucketFeedClient implements BucketFeed {
 
     /** The result also completes normally if no member responds. */
     private CompletableFuture<?> searchMember() {
-        return locator.findMember(streamId)
+        return locator.findMember(shardId)
                 .handleAsync(
                         (member, failure) -> {
                             if (failure == null && !isClosed && shouldMoveTo(member)) {

@@ -2,7 +2,7 @@ package io.sentinelsync.stream.feed;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.feed.FeedProtocol.Push;
 import io.sentinelsync.stream.feed.FeedProtocol.Update;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.Set;
  * No I/O or clock. Not thread-safe.
  */
 final class BucketFilter {
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final Runnable onChange;
     private final Set<String> buckets = new HashSet<>();
     private final Set<String> changedBuckets = new LinkedHashSet<>();
@@ -32,8 +32,8 @@ final class BucketFilter {
     private long version;
 
     /** {@code onChange} is called after each change that the member must receive at once. */
-    BucketFilter(StreamId streamId, Runnable onChange) {
-        this.streamId = streamId;
+    BucketFilter(ShardId shardId, Runnable onChange) {
+        this.shardId = shardId;
         this.onChange = onChange;
     }
 
@@ -80,7 +80,7 @@ final class BucketFilter {
         changedBuckets.clear();
         changedUserKeys.clear();
         return new Update(
-                streamId,
+                shardId,
                 subscriptionId,
                 ++version,
                 0,
@@ -104,7 +104,7 @@ final class BucketFilter {
         changedUserKeys.forEach(userKey -> (userKeys.contains(userKey) ? addedUserKeys : removedUserKeys).add(userKey));
         changedUserKeys.clear();
         return new Update(
-                streamId, subscriptionId, version, consumedBytes, added, removed, addedUserKeys, removedUserKeys);
+                shardId, subscriptionId, version, consumedBytes, added, removed, addedUserKeys, removedUserKeys);
     }
 
     /** Passes the entry of {@code push} to {@code listener}, and then the buckets that {@code push} acknowledges. */

@@ -9,7 +9,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
@@ -43,17 +43,17 @@ public final class FeedClient implements Feeds, AutoCloseable {
     private final Timer stageTimer;
     private final TraceLog trace;
     private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
-    private final Map<StreamId, HeadReader> headReaders = new ConcurrentHashMap<>();
-    private final Map<StreamId, StorageProgress> latestProgress = new ConcurrentHashMap<>();
-    private final Map<StreamId, StorageProgress> sentProgress = new ConcurrentHashMap<>();
+    private final Map<ShardId, HeadReader> headReaders = new ConcurrentHashMap<>();
+    private final Map<ShardId, StorageProgress> latestProgress = new ConcurrentHashMap<>();
+    private final Map<ShardId, StorageProgress> sentProgress = new ConcurrentHashMap<>();
     private final AtomicLong reportIntervalCount = new AtomicLong();
-    private final Map<StreamId, AtomicLong> seenIndexes = new ConcurrentHashMap<>();
+    private final Map<ShardId, AtomicLong> seenIndexes = new ConcurrentHashMap<>();
     private final ScheduledFuture<?> timer;
 
     FeedClient(
             NodeId nodeId,
             Rpc rpc,
-            Function<StreamId, List<Address>> memberLookup,
+            Function<ShardId, List<Address>> memberLookup,
             Predicate<Address> hasFailed,
             MeterRegistry meters,
             TraceLog trace) {
@@ -74,9 +74,9 @@ public final class FeedClient implements Feeds, AutoCloseable {
         var client = new FeedClient(
                 cluster.nodeId(),
                 cluster.rpc(),
-                streamId -> cluster.metadata()
+                shardId -> cluster.metadata()
                         .getView()
-                        .get(StreamPlacement.TABLE.getKey(streamId))
+                        .get(StreamPlacement.TABLE.getKey(shardId))
                         .map(placement -> placement.members().stream()
                                 .map(Member::address)
                                 .toList())
@@ -86,36 +86,36 @@ public final class FeedClient implements Feeds, AutoCloseable {
                 meters,
                 trace);
         raftHost.addSeenIndexSource(
-                groupId -> client.getSeenIndex(new StreamId(groupId)).get());
+                groupId -> client.getSeenIndex(new ShardId(groupId)).get());
         return client;
     }
 
     @Override
-    public CompletableFuture<StreamHead> readLatestHead(StreamId streamId) {
-        return getHeadReader(streamId).readLatestHead();
+    public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
+        return getHeadReader(shardId).readLatestHead();
     }
 
     @Override
     public PartitionFeed subscribePartitions(
-            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener) {
-        getSeenIndex(streamId).accumulateAndGet(after.index(), Math::max);
+            ShardId shardId, BitSet partitions, LogPosition after, PartitionListener listener) {
+        getSeenIndex(shardId).accumulateAndGet(after.index(), Math::max);
         return new PartitionFeedClient(
-                new FeedProtocol.PartitionRead(streamId, partitions, after),
+                new FeedProtocol.PartitionRead(shardId, partitions, after),
                 rpc,
                 locator,
-                getSeenIndex(streamId),
+                getSeenIndex(shardId),
                 listener);
     }
 
     @Override
-    public void reportProgress(StreamId streamId, StorageProgress progress) {
-        latestProgress.put(streamId, progress);
+    public void reportProgress(ShardId shardId, StorageProgress progress) {
+        latestProgress.put(shardId, progress);
     }
 
     @Override
-    public BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener) {
+    public BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
         return new BucketFeedClient(
-                streamId, rpc, locator, receivers, getSeenIndex(streamId), executor, listener, stageTimer, trace);
+                shardId, rpc, locator, receivers, getSeenIndex(shardId), executor, listener, stageTimer, trace);
     }
 
     @Override
@@ -123,23 +123,23 @@ public final class FeedClient implements Feeds, AutoCloseable {
         timer.cancel(false);
     }
 
-    private HeadReader getHeadReader(StreamId streamId) {
-        return headReaders.computeIfAbsent(streamId, id -> new HeadReader(id, locator.getLeaderCache(id)));
+    private HeadReader getHeadReader(ShardId shardId) {
+        return headReaders.computeIfAbsent(shardId, id -> new HeadReader(id, locator.getLeaderCache(id)));
     }
 
     /** Returns the highest index that this node has received, which is evidence for the restart rule (I9). */
-    private AtomicLong getSeenIndex(StreamId streamId) {
-        return seenIndexes.computeIfAbsent(streamId, id -> new AtomicLong());
+    private AtomicLong getSeenIndex(ShardId shardId) {
+        return seenIndexes.computeIfAbsent(shardId, id -> new AtomicLong());
     }
 
     private void sendReports() {
         if (reportIntervalCount.incrementAndGet() % INTERVALS_PER_REPEATED_REPORT == 0) {
             sentProgress.clear();
         }
-        latestProgress.forEach((streamId, progress) -> {
-            if (!progress.equals(sentProgress.put(streamId, progress))) {
-                var report = FeedProtocol.FlushReport.fromProgress(streamId, nodeId, progress);
-                locator.getMembers(streamId).forEach(member -> rpc.send(member, FeedProtocol.REPORT_FLUSH, report));
+        latestProgress.forEach((shardId, progress) -> {
+            if (!progress.equals(sentProgress.put(shardId, progress))) {
+                var report = FeedProtocol.FlushReport.fromProgress(shardId, nodeId, progress);
+                locator.getMembers(shardId).forEach(member -> rpc.send(member, FeedProtocol.REPORT_FLUSH, report));
             }
         });
     }

@@ -1,12 +1,13 @@
 package io.sentinelsync.stream.feed;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
@@ -27,12 +28,12 @@ final class FeedProtocol {
     /** The bytes of a bucket feed that can be sent but not yet consumed. */
     static final int WINDOW_BYTES = 16 << 20;
 
-    private static final Codec<StreamId> STREAM_ID =
-            new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new StreamId(reader.readLong()));
+    private static final Codec<ShardId> STREAM_ID =
+            new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new ShardId(reader.readLong()));
 
-    static final RpcMethod<StreamId, MemberState> GET_STATE = new RpcMethod<>(
+    static final RpcMethod<ShardId, MemberState> GET_STATE = new RpcMethod<>(
             "feed.getState", TrafficClass.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
-    static final RpcMethod<StreamId, StreamHead> READ_LATEST_HEAD =
+    static final RpcMethod<ShardId, StreamHead> READ_LATEST_HEAD =
             new RpcMethod<>("feed.readLatestHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
 
     static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
@@ -88,15 +89,15 @@ final class FeedProtocol {
 
     /** A {@link StorageProgress} as JSON. */
     record FlushReport(
-            StreamId streamId,
+            @JsonProperty("streamId") ShardId shardId,
             NodeId nodeId,
             long index,
             long appliedIndex,
             @Nullable String partitions) {
-        static FlushReport fromProgress(StreamId streamId, NodeId nodeId, StorageProgress progress) {
+        static FlushReport fromProgress(ShardId shardId, NodeId nodeId, StorageProgress progress) {
             BitSet complete = progress.completePartitions();
             return new FlushReport(
-                    streamId,
+                    shardId,
                     nodeId,
                     progress.flushedIndex(),
                     progress.appliedIndex(),
@@ -111,14 +112,14 @@ final class FeedProtocol {
         }
     }
 
-    record PartitionRead(StreamId streamId, BitSet partitions, LogPosition after) {
+    record PartitionRead(ShardId shardId, BitSet partitions, LogPosition after) {
         void writeTo(BinaryWriter writer) {
-            after.writeTo(writer.writeLong(streamId.value()).writeBytes(Bytes.wrap(partitions.toByteArray())));
+            after.writeTo(writer.writeLong(shardId.value()).writeBytes(Bytes.wrap(partitions.toByteArray())));
         }
 
         static PartitionRead readFrom(BinaryReader reader) {
             return new PartitionRead(
-                    new StreamId(reader.readLong()),
+                    new ShardId(reader.readLong()),
                     BitSet.valueOf(reader.readBytes().toArray()),
                     LogPosition.readFrom(reader));
         }
@@ -137,7 +138,7 @@ final class FeedProtocol {
 
     /** Changes a bucket feed's filter, opens its window and renews its lease. */
     record Update(
-            StreamId streamId,
+            ShardId shardId,
             long subscriptionId,
             long filterVersion,
             long consumedBytes,
@@ -146,7 +147,7 @@ final class FeedProtocol {
             List<Long> addedUserKeys,
             List<Long> removedUserKeys) {
         void writeTo(BinaryWriter writer) {
-            writer.writeLong(streamId.value())
+            writer.writeLong(shardId.value())
                     .writeLong(subscriptionId)
                     .writeVarLong(filterVersion)
                     .writeVarLong(consumedBytes)
@@ -158,7 +159,7 @@ final class FeedProtocol {
 
         static Update readFrom(BinaryReader reader) {
             return new Update(
-                    new StreamId(reader.readLong()),
+                    new ShardId(reader.readLong()),
                     reader.readLong(),
                     reader.readVarLong(),
                     reader.readVarLong(),

@@ -9,7 +9,7 @@ import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.Rpc;
@@ -31,7 +31,7 @@ public final class FeedServer implements AutoCloseable {
     private final Rpc rpc;
 
     private final LongSupplier cacheBytesPerStream;
-    private final Map<StreamId, FeedPublisher> publishers = new ConcurrentHashMap<>();
+    private final Map<ShardId, FeedPublisher> publishers = new ConcurrentHashMap<>();
 
     /** Each subscriber has at most one read in progress, which bounds the queue. */
     private final ExecutorService readExecutor =
@@ -46,7 +46,7 @@ public final class FeedServer implements AutoCloseable {
     FeedServer(
             NodeId nodeId,
             Rpc rpc,
-            Function<StreamId, VoterHistory> voterHistoryLookup,
+            Function<ShardId, VoterHistory> voterHistoryLookup,
             LongSupplier cacheBytesPerStream,
             MeterRegistry meters) {
         readFailures = new FailureCounter(
@@ -59,24 +59,23 @@ public final class FeedServer implements AutoCloseable {
         this.cacheBytesPerStream = cacheBytesPerStream;
         rpc.register(
                 FeedProtocol.GET_STATE,
-                streamId -> CompletableFuture.completedFuture(
-                        getPublisher(streamId).refreshState(voterHistoryLookup.apply(streamId))));
+                shardId -> CompletableFuture.completedFuture(
+                        getPublisher(shardId).refreshState(voterHistoryLookup.apply(shardId))));
         rpc.register(
-                FeedProtocol.READ_LATEST_HEAD,
-                streamId -> getPublisher(streamId).readLatestHead());
+                FeedProtocol.READ_LATEST_HEAD, shardId -> getPublisher(shardId).readLatestHead());
         rpc.register(
                 FeedProtocol.READ_PARTITIONS,
-                read -> getPublisher(read.streamId()).readPartitions(read));
+                read -> getPublisher(read.shardId()).readPartitions(read));
         rpc.register(FeedProtocol.REPORT_FLUSH, report -> {
-            getPublisher(report.streamId()).recordFlush(report);
+            getPublisher(report.shardId()).recordFlush(report);
             return CompletableFuture.completedFuture(true);
         });
         rpc.register(
                 FeedProtocol.OPEN,
-                open -> getPublisher(open.filter().streamId()).getFanOut().openSubscription(open));
+                open -> getPublisher(open.filter().shardId()).getFanOut().openSubscription(open));
         rpc.register(
                 FeedProtocol.UPDATE,
-                update -> getPublisher(update.streamId()).getFanOut().updateSubscription(update));
+                update -> getPublisher(update.shardId()).getFanOut().updateSubscription(update));
         timer = PeriodicTasks.scheduleAligned(
                 rpc.getControlLoop(), this::handleTimer, FeedProtocol.HEARTBEAT_INTERVAL.dividedBy(RELEASES_PER_TICK));
     }
@@ -87,7 +86,7 @@ public final class FeedServer implements AutoCloseable {
         return new FeedServer(
                 cluster.nodeId(),
                 cluster.rpc(),
-                streamId -> raftHost.getVoterHistory(streamId.value()),
+                shardId -> raftHost.getVoterHistory(shardId.value()),
                 () -> cacheBytes
                         / Math.max(
                                 1,
@@ -99,7 +98,7 @@ public final class FeedServer implements AutoCloseable {
     }
 
     /** Starts serving {@code source}, whose methods can be called from now on. */
-    public FeedPublisher addStream(StreamId streamId, FeedSource source) {
+    public FeedPublisher addStream(ShardId shardId, FeedSource source) {
         var publisher = new FeedPublisher(
                 nodeId,
                 (subscriber, push) -> rpc.send(
@@ -111,8 +110,8 @@ public final class FeedServer implements AutoCloseable {
                 readExecutor,
                 readFailures,
                 cacheBytesPerStream,
-                closed -> publishers.remove(streamId, closed));
-        publishers.put(streamId, publisher);
+                closed -> publishers.remove(shardId, closed));
+        publishers.put(shardId, publisher);
         return publisher;
     }
 
@@ -131,12 +130,11 @@ public final class FeedServer implements AutoCloseable {
         }
     }
 
-    private FeedPublisher getPublisher(StreamId streamId) {
-        FeedPublisher publisher = publishers.get(streamId);
+    private FeedPublisher getPublisher(ShardId shardId) {
+        FeedPublisher publisher = publishers.get(shardId);
         if (publisher == null) {
             throw new ServiceException(
-                    FeedError.FEED_UNAVAILABLE,
-                    "nodeId=%s is not a member of streamId=%s.".formatted(nodeId, streamId));
+                    FeedError.FEED_UNAVAILABLE, "nodeId=%s is not a member of streamId=%s.".formatted(nodeId, shardId));
         }
         return publisher;
     }

@@ -1,6 +1,6 @@
 package io.sentinelsync.stream.feed;
 
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
 import java.util.BitSet;
@@ -10,18 +10,18 @@ import java.util.concurrent.Executor;
 /** Access to stream logs from any node. Thread-safe and non-blocking; subscriptions survive member failures. */
 public interface Feeds {
     /** Returns a head that includes every entry committed before the call. Fails if there is no quorum for a few seconds. */
-    CompletableFuture<StreamHead> readLatestHead(StreamId streamId);
+    CompletableFuture<StreamHead> readLatestHead(ShardId shardId);
 
     /** Delivers every operation of {@code partitions} that follows {@code after}, exactly once and in order. */
     PartitionFeed subscribePartitions(
-            StreamId streamId, BitSet partitions, LogPosition after, PartitionListener listener);
+            ShardId shardId, BitSet partitions, LogPosition after, PartitionListener listener);
 
     /** Reports this storage node's progress to the members within half a second. The last report is repeated. */
-    void reportProgress(StreamId streamId, StorageProgress progress);
+    void reportProgress(ShardId shardId, StorageProgress progress);
 
     /**
-     * Opens a feed with no buckets. A node must close its earlier feed of {@code streamId}, because a member keeps only the
+     * Opens a feed with no buckets. A node must close its earlier feed of {@code shardId}, because a member keeps only the
      * latest. {@code executor} must be serial; it runs every call of {@code listener}.
      */
-    BucketFeed subscribeBuckets(StreamId streamId, Executor executor, BucketListener listener);
+    BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener);
 }

@@ -4,7 +4,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.LeaderCache;
 import io.sentinelsync.rpc.Rpc;
@@ -28,77 +28,77 @@ final class MemberLocator {
     record LocatedMember(Address address, MemberRole role, long headIndex, VoterHistory voterHistory) {}
 
     private final Rpc rpc;
-    private final Function<StreamId, List<Address>> memberLookup;
+    private final Function<ShardId, List<Address>> memberLookup;
     private final Predicate<Address> hasFailed;
 
     /** Shared by a node's feeds and head reads, so that a read after a failover does not wait for the previous leader. */
-    private final Map<StreamId, LeaderCache> leaders = new ConcurrentHashMap<>();
+    private final Map<ShardId, LeaderCache> leaders = new ConcurrentHashMap<>();
 
-    MemberLocator(Rpc rpc, Function<StreamId, List<Address>> memberLookup, Predicate<Address> hasFailed) {
+    MemberLocator(Rpc rpc, Function<ShardId, List<Address>> memberLookup, Predicate<Address> hasFailed) {
         this.rpc = rpc;
         this.hasFailed = hasFailed;
         this.memberLookup = memberLookup;
     }
 
-    List<Address> getMembers(StreamId streamId) {
-        return memberLookup.apply(streamId);
+    List<Address> getMembers(ShardId shardId) {
+        return memberLookup.apply(shardId);
     }
 
     /** Calls the member that last reported to lead, or else the result of {@link #findMember}. */
-    LeaderCache getLeaderCache(StreamId streamId) {
+    LeaderCache getLeaderCache(ShardId shardId) {
         return leaders.computeIfAbsent(
-                streamId, id -> new LeaderCache(rpc, () -> findMember(id).thenApply(LocatedMember::address)));
+                shardId, id -> new LeaderCache(rpc, () -> findMember(id).thenApply(LocatedMember::address)));
     }
 
     /**
      * Probes all members. Fails with FEED_UNAVAILABLE if none responds. A founder with a disk from before its group grew is its own
      * quorum, so a member that has resumed alone is compared with all others first, and is refused if none of them responds.
      */
-    CompletableFuture<LocatedMember> findMember(StreamId streamId) {
-        List<CompletableFuture<LocatedMember>> responses = getMembers(streamId).stream()
-                .map(address -> probeMember(streamId, address, PROBE_TIMEOUT).whenComplete((member, failure) -> {
+    CompletableFuture<LocatedMember> findMember(ShardId shardId) {
+        List<CompletableFuture<LocatedMember>> responses = getMembers(shardId).stream()
+                .map(address -> probeMember(shardId, address, PROBE_TIMEOUT).whenComplete((member, failure) -> {
                     if (failure != null) {
                         // The member can return with another disk.
-                        getLeaderCache(streamId).invalidateLeader(address);
+                        getLeaderCache(shardId).invalidateLeader(address);
                     }
                 }))
                 .toList();
-        return selectFirstMember(streamId, responses).thenCompose(first -> {
+        return selectFirstMember(shardId, responses).thenCompose(first -> {
             if (!first.voterHistory().hasResumedAlone()) {
                 return CompletableFuture.completedFuture(first);
             }
             return Futures.collectResults(responses.stream()).thenApply(members -> {
-                if (members.size() == 1 && requiresComparison(streamId, first.address())) {
-                    getLeaderCache(streamId).invalidateLeader(first.address());
+                if (members.size() == 1 && requiresComparison(shardId, first.address())) {
+                    getLeaderCache(shardId).invalidateLeader(first.address());
                     throw new ServiceException(
                             FeedError.FEED_UNAVAILABLE,
                             "Only the member at address=%s of streamId=%s is reachable. It has resumed as the sole voter, so its disk can be older than the other members' disks."
-                                    .formatted(first.address(), streamId));
+                                    .formatted(first.address(), shardId));
                 }
                 LocatedMember best = excludeForks(members).stream()
                         .reduce((left, right) -> right.role().isBetterThan(left.role()) ? right : left)
                         .orElseThrow();
                 // Even a follower must replace a cached fork. The next call to it fails and clears the cache.
-                getLeaderCache(streamId).recordLeader(best.address());
+                getLeaderCache(shardId).recordLeader(best.address());
                 return best;
             });
         });
     }
 
     /** A member that never finished joining must not stop the sole voter's own node, nor the others once it has failed. */
-    private boolean requiresComparison(StreamId streamId, Address soleVoter) {
+    private boolean requiresComparison(ShardId shardId, Address soleVoter) {
         return !soleVoter.equals(rpc.getAddress())
-                && getMembers(streamId).stream().anyMatch(other -> !other.equals(soleVoter) && !hasFailed.test(other));
+                && getMembers(shardId).stream().anyMatch(other -> !other.equals(soleVoter) && !hasFailed.test(other));
     }
 
     private CompletableFuture<LocatedMember> selectFirstMember(
-            StreamId streamId, List<CompletableFuture<LocatedMember>> responses) {
+            ShardId shardId, List<CompletableFuture<LocatedMember>> responses) {
         var result = new CompletableFuture<LocatedMember>();
         CompletableFuture<?>[] probes = responses.stream()
                 .map(response -> response.thenCompose(member -> {
                     if (member.role().isLeader()) {
                         if (!member.voterHistory().hasResumedAlone()) {
-                            getLeaderCache(streamId).recordLeader(member.address());
+                            getLeaderCache(shardId).recordLeader(member.address());
                         }
                         result.complete(member);
                     }
@@ -110,15 +110,15 @@ final class MemberLocator {
                 CompletableFuture.allOf(probes),
                 (unused, failure) -> result.completeExceptionally(new ServiceException(
                         FeedError.FEED_UNAVAILABLE,
-                        "No member of streamId=%s is reachable.".formatted(streamId),
+                        "No member of streamId=%s is reachable.".formatted(shardId),
                         failure)));
         return result;
     }
 
     /** Returns the members that respond within {@code timeout}, except those whose log is a fork. */
-    CompletableFuture<List<LocatedMember>> probeMembers(StreamId streamId, Duration timeout) {
+    CompletableFuture<List<LocatedMember>> probeMembers(ShardId shardId, Duration timeout) {
         return Futures.collectResults(
-                        getMembers(streamId).stream().map(address -> probeMember(streamId, address, timeout)))
+                        getMembers(shardId).stream().map(address -> probeMember(shardId, address, timeout)))
                 .thenApply(MemberLocator::excludeForks);
     }
 
@@ -129,8 +129,8 @@ final class MemberLocator {
                 .toList();
     }
 
-    private CompletableFuture<LocatedMember> probeMember(StreamId streamId, Address address, Duration timeout) {
-        return rpc.call(address, FeedProtocol.GET_STATE, streamId, timeout)
+    private CompletableFuture<LocatedMember> probeMember(ShardId shardId, Address address, Duration timeout) {
+        return rpc.call(address, FeedProtocol.GET_STATE, shardId, timeout)
                 .thenApply(state -> new LocatedMember(address, state.role(), state.headIndex(), state.voterHistory()));
     }
 }

@@ -8,7 +8,7 @@ import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.stream.FeedEntry;
@@ -43,7 +43,7 @@ final class PartitionFeedClient implements PartitionFeed {
     /** The last read that was scheduled after a batch, and its member. */
     private record PacedRead(Address member, Future<?> timer) {}
 
-    private final StreamId streamId;
+    private final ShardId shardId;
     private final BitSet partitions;
     private final Rpc rpc;
 
@@ -74,7 +74,7 @@ final class PartitionFeedClient implements PartitionFeed {
     PartitionFeedClient(
             PartitionRead start, Rpc rpc, MemberLocator locator, AtomicLong seenIndex, PartitionListener listener) {
 
-        this.streamId = start.streamId();
+        this.shardId = start.shardId();
         this.partitions = (BitSet) start.partitions().clone();
         this.position = start.after();
         this.rpc = rpc;
@@ -119,7 +119,7 @@ final class PartitionFeedClient implements PartitionFeed {
 
     private void startSelection() {
         LogPosition probedPosition = position;
-        selection = locator.probeMembers(streamId, probeTimeout)
+        selection = locator.probeMembers(shardId, probeTimeout)
                 .thenApplyAsync(
                         responses -> {
                             findLeaderBehind(responses, probedPosition)
@@ -136,7 +136,7 @@ final class PartitionFeedClient implements PartitionFeed {
      * group grew is its own quorum, so a leader without a follower counts only if no other member answers.
      */
     private Optional<LocatedMember> findLeaderBehind(List<LocatedMember> responses, LogPosition received) {
-        List<Address> members = locator.getMembers(streamId);
+        List<Address> members = locator.getMembers(shardId);
         long nowNanos = System.nanoTime();
         boolean awaitsLocalMember = members.contains(rpc.getAddress())
                 && responses.stream().noneMatch(member -> member.address().equals(rpc.getAddress()));
@@ -159,7 +159,7 @@ final class PartitionFeedClient implements PartitionFeed {
 
     /** A member that lags looks like a log that has lost a suffix. Only a read with a quorum distinguishes them. */
     private CompletableFuture<?> failIfBeyondHead(Address leader, LogPosition received) {
-        return rpc.call(leader, FeedProtocol.READ_LATEST_HEAD, streamId, HEAD_READ_TIMEOUT)
+        return rpc.call(leader, FeedProtocol.READ_LATEST_HEAD, shardId, HEAD_READ_TIMEOUT)
                 .thenAcceptAsync(
                         head -> {
                             if (head.position().index() < received.index()) {
@@ -200,7 +200,7 @@ final class PartitionFeedClient implements PartitionFeed {
                 rpc.call(
                         member,
                         FeedProtocol.READ_PARTITIONS,
-                        new PartitionRead(streamId, partitions, position),
+                        new PartitionRead(shardId, partitions, position),
                         readTimeout),
                 (batch, failure) -> {
                     if (failure != null) {
@@ -279,7 +279,7 @@ final class PartitionFeedClient implements PartitionFeed {
                 || (isUnreachable && System.nanoTime() - firstPurgeNanos > MEMBER_RESTART_TIMEOUT.toNanos())) {
             purgedMembers.add(member);
         }
-        List<Address> candidates = locator.getMembers(streamId).stream()
+        List<Address> candidates = locator.getMembers(shardId).stream()
                 .filter(other -> !purgedMembers.contains(other))
                 .toList();
         if (candidates.isEmpty()) {
@@ -288,7 +288,7 @@ final class PartitionFeedClient implements PartitionFeed {
                     (unused, batchFailure) -> failFeed(new ServiceException(
                             divergedMembers.isEmpty() ? FeedError.FEED_PURGED : FeedError.FEED_DIVERGED,
                             "No reachable member of streamId=%s has the entries after index=%d."
-                                    .formatted(streamId, position.index()))));
+                                    .formatted(shardId, position.index()))));
         } else if (!isClosed) {
             Address next = candidates.get((candidates.indexOf(member) + 1) % candidates.size());
             PeriodicTasks.scheduleOnce(eventLoop, () -> readBatch(next), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);

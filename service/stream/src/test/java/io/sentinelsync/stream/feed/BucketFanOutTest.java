@@ -10,7 +10,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
 /** No timer runs here, so only subscriptions and entries cause pushes. Gateway {@code n} has port and user key {@code n}. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BucketFanOutTest {
-    private static final StreamId STREAM = new StreamId(7);
+    private static final ShardId STREAM = new ShardId(7);
     private static final int GATEWAY_COUNT = 36;
 
     private final List<Push> pushes = new CopyOnWriteArrayList<>();

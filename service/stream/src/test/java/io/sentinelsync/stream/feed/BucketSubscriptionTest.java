@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.MemoryBudget;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -135,6 +135,6 @@ class BucketSubscriptionTest {
     }
 
     private static Update createUpdate(List<String> buckets, List<Long> userKeys) {
-        return new Update(new StreamId(1), 1, 1, 0, buckets, List.of(), userKeys, List.of());
+        return new Update(new ShardId(1), 1, 1, 0, buckets, List.of(), userKeys, List.of());
     }
 }

@@ -13,7 +13,7 @@ import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.Rpc;
@@ -40,7 +40,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
-    private static final StreamId STREAM = new StreamId(7);
+    private static final ShardId STREAM = new ShardId(7);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final List<FakeMember> members = List.of(new FakeMember("a"), new FakeMember("b"));

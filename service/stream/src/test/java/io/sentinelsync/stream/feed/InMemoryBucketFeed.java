@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Address;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
@@ -54,11 +54,11 @@ public final class InMemoryBucketFeed implements BucketFeed {
     private long nowNanos;
     private volatile boolean isClosed;
 
-    public InMemoryBucketFeed(StreamId streamId, Environment environment, Random random, BucketListener listener) {
+    public InMemoryBucketFeed(ShardId shardId, Environment environment, Random random, BucketListener listener) {
         this.environment = environment;
         this.random = random;
         this.listener = listener;
-        filter = new BucketFilter(streamId, () -> {
+        filter = new BucketFilter(shardId, () -> {
             hasFilterChanged = true;
             signalEntries();
         });

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.FeedProtocol.Open;
@@ -85,7 +85,7 @@ class SubscriptionIndexTest {
     }
 
     private void addSubscription(List<String> buckets) {
-        var filter = new Update(new StreamId(1), 1, 1, 0, buckets, List.of(), List.of(), List.of());
+        var filter = new Update(new ShardId(1), 1, 1, 0, buckets, List.of(), List.of(), List.of());
         var subscription = new BucketSubscription(
                 new Open(filter, Address.parse("127.0.0.1:1"), null), position -> MemberRole.ISOLATED, push -> {}, 0);
         subscriptions.add(subscription);

@@ -6,6 +6,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Indexes;
 import io.sentinelsync.cli.rules.RulesExplainCommand;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.BsonSamples;
 import io.sentinelsync.rules.RulesFixture;
@@ -117,7 +118,7 @@ class RulesSourceIT {
         try (var source = MongoSource.connect(new SourceSettings(server.getUri(), "streams", Duration.ofSeconds(20)))) {
             ResumeToken token;
             try (ChangeCursor cursor =
-                    source.openCursor(new StreamId(1), CollectionFilter.of(List.of(), List.of()), null)) {
+                    source.openCursor(new ShardId(1), CollectionFilter.of(List.of(), List.of()), null)) {
                 source.replaceSentinel(null, BsonDocument.parse("{_id: 'sentinel'}"));
                 token = ((ChangeEvent.SentinelChange) fetchEvents(cursor, 1).get(0)).token();
             }
@@ -127,7 +128,7 @@ class RulesSourceIT {
                 SyncRules rules = compileCondition(condition);
                 CollectionFilter filter =
                         CollectionFilter.of(List.of("t"), List.of()).withDocumentFilters(rules::getScanFilter);
-                try (ChangeCursor cursor = source.openCursor(new StreamId(1), filter, token)) {
+                try (ChangeCursor cursor = source.openCursor(new ShardId(1), filter, token)) {
                     List<ChangeEvent> events = fetchEvents(cursor, documents.size());
                     for (int index = 0; index < documents.size(); index++) {
                         if (((ChangeEvent.DocumentChange) events.get(index)).document() == null) {

@@ -3,7 +3,7 @@ package io.sentinelsync.replicator.service;
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.StreamFence;
@@ -20,7 +20,7 @@ public final class SimulatedRecovery {
     public SimulatedRecovery(
             Metadata metadata,
             SentinelClient sentinel,
-            StreamId streamId,
+            ShardId shardId,
             BooleanSupplier isUnverified,
             boolean membersAgree) {
         this.metadata = metadata;
@@ -30,7 +30,7 @@ public final class SimulatedRecovery {
                     case "proveLogComplete" -> CompletableFuture.completedFuture(membersAgree);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        recoveryFence = new RecoveryFence(metadata, sentinel, log, streamId);
+        recoveryFence = new RecoveryFence(metadata, sentinel, log, shardId);
     }
 
     public OptionalLong findLowerBoundId(boolean hasObservedBarrier) {

@@ -14,7 +14,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.LogFeedSource;
@@ -57,7 +57,7 @@ import java.util.concurrent.TimeUnit;
  * {@link EntryWriter} replaces the replication protocol, and a {@link CheckingSubscriber} the gateway.
  */
 final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
-    static final StreamId STREAM_ID = new StreamId(0xabc);
+    static final ShardId STREAM_ID = new ShardId(0xabc);
 
     /** Low, so that the log is purged within a run and a node that was absent needs a snapshot and a partition copy. */
     private static final long MAX_LOG_BYTES = 8 << 20;
@@ -235,7 +235,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
                             if (metadata.getView().list(StreamRecord.TABLE).isEmpty()) {
                                 metadata.update((metadataView, changes) -> changes.put(
                                                 StreamRecord.TABLE.getKey(STREAM_ID),
-                                                new StreamRecord(STREAM_ID, "default", 1, "", false)))
+                                                new StreamRecord(STREAM_ID.getStreamId(), "default", 1, "", false)))
                                         .join();
                             }
                             return metadata.getView()
