@@ -72,6 +72,14 @@ public final class Futures {
         return CompletableFuture.supplyAsync(task, executor).thenCompose(result -> result);
     }
 
+    /** Returns the results of {@code calls} in their order, once all have ended. Fails if one of them fails. */
+    public static <T> CompletableFuture<List<T>> collectAll(Stream<CompletableFuture<T>> calls) {
+        List<CompletableFuture<T>> started = calls.toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        unused -> started.stream().map(CompletableFuture::join).toList());
+    }
+
     /** Returns the results of the {@code calls} that succeed, once all have ended. Never fails. */
     public static <T> CompletableFuture<List<T>> collectResults(Stream<CompletableFuture<T>> calls) {
         return collectResults(calls, result -> false);

@@ -42,6 +42,8 @@ public record StreamStatus(
     /** Above this {@code lagMillis}, status reports a problem and a migration moves no users to the stream. */
     public static final long MAX_HEALTHY_LAG_MILLIS = 2000;
 
+    public static final int MAX_LISTED_REJECTIONS = 100;
+
     /**
      * The progress of an incomplete snapshot.
      *

@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel;
 
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,8 +25,8 @@ public interface SentinelClient {
     /** Starts a new epoch unless {@code epoch} has already been replaced. The next bump then repairs the sentinel. */
     void reportDamage(long epoch, String reason);
 
-    /** Sets a {@link StreamFence} for {@code shardId} in the metadata, unless it has one. */
-    CompletableFuture<?> fenceStream(ShardId shardId);
+    /** Runs {@link SentinelEpoch#fenceUnboundedStream} in a metadata update. */
+    CompletableFuture<?> fenceStream(StreamId streamId);
 
     /**
      * Makes the writer move the checkpoint counter above the {@link ClockCounter}, and so above every counter of a history

@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,7 @@ import java.util.OptionalLong;
  *
  * @param installed whether the sentinel has been written with this epoch. Bumps start only afterwards, so a sentinel
  *     of an earlier epoch proves damage, whereas an epoch that is not installed can safely be written again
- * @param fences the latest fence of each stream, oldest first. They are part of this record so that a stream which knows
+ * @param fences the latest fence of each stream shard, oldest first. They are part of this record so that a stream which knows
  *     that a counter is in range also knows every fence below that counter
  */
 public record SentinelEpoch(
@@ -43,8 +44,8 @@ public record SentinelEpoch(
     /** The counters reserved for a new epoch, and whatever the clock says. */
     public static final long MIN_RESERVED_COUNTERS = ClockCounter.COUNTERS_PER_SECOND;
 
-    /** A deleted stream keeps its fence for a while, because its leader can still be running. */
-    private static final int MAX_DELETED_FENCE_COUNT = 64;
+    /** A deleted stream keeps the fences of all its shards for a while, because their leaders can still be running. */
+    private static final int MAX_DELETED_STREAM_COUNT = 64;
 
     /** No stream has this ID. */
     private static final ShardId CLOCK_FENCE_ID = new ShardId(4);
@@ -122,6 +123,29 @@ public record SentinelEpoch(
     }
 
     /**
+     * Returns a bound on the checkpoints that clients get from {@code streamId}, if one of its shards has a fence that is not
+     * lifted. Every shard must publish such a checkpoint, so the lowest remaining fence bounds the stream (S6).
+     */
+    public OptionalLong findMaxCommonCheckpointId(StreamId streamId) {
+        return fences.stream()
+                .filter(fence ->
+                        !fence.lifted() && fence.shardId().getStreamId().equals(streamId))
+                .mapToLong(StreamFence::getMaxCheckpointId)
+                .min();
+    }
+
+    /**
+     * Fences every shard of {@code streamId}, unless a fence bounds the stream already. Healthy shards then lift their own
+     * fences, and that of a failed shard remains (S6). For one use inside a metadata update.
+     */
+    public static void fenceUnboundedStream(StreamId streamId, MetadataView metadataView, MetadataChanges changes) {
+        if (readFrom(metadataView).findMaxCommonCheckpointId(streamId).isEmpty()) {
+            // A deleted stream was sealed, was fenced or has served nobody, so any fence is a valid bound for it.
+            fenceStreams(StreamRecord.listShards(metadataView, streamId), metadataView, changes);
+        }
+    }
+
+    /**
      * Fences each of {@code shardIds} at the ceiling, and returns a bound on their checkpoint IDs. For one use inside
      * a metadata update.
      */
@@ -130,12 +154,16 @@ public record SentinelEpoch(
         for (ShardId shardId : shardIds) {
             record = record.addFence(shardId);
         }
-        List<StreamFence> deleted = record.fences.stream()
-                .filter(fence ->
-                        StreamRecord.findByShard(metadataView, fence.shardId()).isEmpty())
+        List<StreamId> deleted = record.fences.stream()
+                .map(StreamFence::shardId)
+                .filter(shardId ->
+                        StreamRecord.findByShard(metadataView, shardId).isEmpty())
+                .map(ShardId::getStreamId)
+                .distinct()
                 .toList();
+        List<StreamId> expired = deleted.subList(0, Math.max(0, deleted.size() - MAX_DELETED_STREAM_COUNT));
         List<StreamFence> kept = new ArrayList<>(record.fences);
-        kept.removeAll(deleted.subList(0, Math.max(0, deleted.size() - MAX_DELETED_FENCE_COUNT)));
+        kept.removeIf(fence -> expired.contains(fence.shardId().getStreamId()));
         changes.put(KEY, record.withFences(kept));
         return CheckpointIds.fromCounter(record.ceiling);
     }

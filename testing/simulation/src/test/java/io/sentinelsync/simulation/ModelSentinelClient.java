@@ -2,10 +2,10 @@ package io.sentinelsync.simulation;
 
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,12 +35,9 @@ final class ModelSentinelClient implements SentinelClient {
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(ShardId shardId) {
-        return node.metadata.update((metadata, changes) -> {
-            if (SentinelEpoch.readFrom(metadata).findMaxCheckpointId(shardId).isEmpty()) {
-                SentinelEpoch.fenceStreams(List.of(shardId), metadata, changes);
-            }
-        });
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
+        return node.metadata.update(
+                (metadata, changes) -> SentinelEpoch.fenceUnboundedStream(streamId, metadata, changes));
     }
 
     @Override

@@ -92,6 +92,7 @@ final class SourceBenchmark {
                 Double.parseDouble(arguments[2]),
                 Double.parseDouble(arguments[3]),
                 null,
+                null,
                 null);
         var benchmark = new SourceBenchmark(
                 WorkloadFile.readFile(Path.of(arguments[0]), overrides).parseWorkload(),

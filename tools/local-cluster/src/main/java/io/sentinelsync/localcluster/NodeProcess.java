@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.Json;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +49,9 @@ record NodeProcess(Path directory) {
 
             command.addAll(JavaCommand.createCommand());
             command.addAll(launch.options().jvmOptions());
+            if (Boolean.getBoolean(ShardId.TEST_PROPERTY)) {
+                command.add("-D%s=true".formatted(ShardId.TEST_PROPERTY));
+            }
             if (!isDetached) {
                 command.add("-D%s=%d"
                         .formatted(

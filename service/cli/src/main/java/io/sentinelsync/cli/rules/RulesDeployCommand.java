@@ -59,6 +59,14 @@ final class RulesDeployCommand implements Callable<Integer> {
             description = "A claim that tokens need too, so that rule sets can share an audience. '' removes it.")
     private @Nullable String requiredClaim;
 
+    @Option(
+            names = "--shards",
+            paramLabel = "COUNT",
+            hidden = true,
+            description =
+                    "The number of stream shards, a power of two. By default the current one, or 1. A change is a migration.")
+    private @Nullable Integer shardCount;
+
     @Option(names = "--dry-run", description = "Prints the plan and deploys nothing.")
     private boolean isDryRun;
 
@@ -102,7 +110,8 @@ final class RulesDeployCommand implements Callable<Integer> {
                 acceptsRowLoss,
                 RulesCommand.convertToSeconds(migrationTime),
                 RulesCommand.convertToSeconds(retireDelay),
-                migrates);
+                migrates,
+                shardCount);
         String name = RulesCommand.resolveRuleSet(client, ruleSet);
         try {
             DeploymentPlan plan = client.planDeployment(name, request);

@@ -84,6 +84,13 @@ public record StreamRecord(
                 .filter(stream -> stream.shardCount == shardId.getCount());
     }
 
+    /** Returns the shards of {@code streamId}. A stream that {@code metadata} lacks counts as one shard. */
+    public static List<ShardId> listShards(MetadataView metadata, StreamId streamId) {
+        return metadata.get(TABLE.getKey(streamId))
+                .map(stream -> stream.listShards())
+                .orElseGet(() -> List.of(ShardId.of(streamId, 0, 1)));
+    }
+
     /** Returns the shards of all streams. */
     public static List<ShardId> listAllShards(MetadataView metadata) {
         return metadata.list(TABLE).stream()

@@ -12,6 +12,7 @@ import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,14 +31,18 @@ final class DeploymentMethods {
     }
 
     /** {@code rules} are those of {@code request}. It changes nothing, in the source either. */
-    DeploymentPlan planDeployment(MetadataView metadata, String name, DeployRequest request, SyncRules rules) {
+    DeploymentPlan planDeployment(MetadataView metadata, String name, DeployRequest request, CompiledRules rules) {
         String text = requireNonNullElse(request.rules(), "");
         RuleSetState state = RuleSetState.findIn(metadata, name).orElse(null);
         if (state == null) {
+            int shardCount = ShardCounts.selectCount(metadata, null, request.shardCount(), rules);
             return new DeploymentPlan(
-                    Method.FIRST_SNAPSHOT, "The rule set is new.", planner.estimateNewStream(null, text), null);
+                    Method.FIRST_SNAPSHOT,
+                    "The rule set is new." + describeShards(shardCount),
+                    planner.estimateNewStream(null, text),
+                    null);
         }
-        Optional<StreamRecord> existing = findReusableStream(state, rules);
+        Optional<StreamRecord> existing = findReusableStream(state, request, rules);
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
@@ -48,6 +53,7 @@ final class DeploymentMethods {
             }
             return new DeploymentPlan(Method.UNCHANGED, reason, null, null);
         }
+        int shardCount = ShardCounts.selectCount(metadata, state, request.shardCount(), rules);
         checkEarlierPolicy(state, readPolicyHistory(metadata, state), request, rules);
         DeploymentPlan plan =
                 decideMethod(metadata, state, request, rules, true).plan();
@@ -55,15 +61,23 @@ final class DeploymentMethods {
                 ? plan
                 : new DeploymentPlan(
                         plan.method(),
-                        plan.reason() + " Clients download all their buckets again.",
+                        plan.reason() + describeShards(shardCount) + " Clients download all their buckets again.",
                         planner.estimateNewStream(state.active(), text),
                         null);
+    }
+
+    private static String describeShards(int shardCount) {
+        return shardCount == 1 ? "" : " The new stream has %d shards.".formatted(shardCount);
     }
 
     Decision decideMethod(
             MetadataView metadata, RuleSetState state, DeployRequest request, SyncRules rules, boolean isDryRun) {
         String reason;
-        if (request.asksForMigration()) {
+        Integer shardCount = request.shardCount();
+        if (shardCount != null && shardCount != state.active().shardCount()) {
+            reason = "The number of shards changes from %d to %d, which affects every client."
+                    .formatted(state.active().shardCount(), shardCount);
+        } else if (request.asksForMigration()) {
             reason = "The deployment asks for a migration or sets its pace.";
 
         } else if (state.candidate() != null) {
@@ -144,13 +158,17 @@ final class DeploymentMethods {
         }
     }
 
-    /** Returns the version that has {@code rules}, if it is the latest and not rolled back, or active and keeps its users. */
-    Optional<StreamRecord> findReusableStream(RuleSetState state, SyncRules rules) {
+    /**
+     * Returns the version that has {@code rules} and any shard count that {@code request} names, if it is the latest and not
+     * rolled back, or active and keeps its users.
+     */
+    Optional<StreamRecord> findReusableStream(RuleSetState state, DeployRequest request, SyncRules rules) {
         Candidate candidate = state.candidate();
         return (mayDiscardCandidate(state)
                         ? Stream.of(state.getLatestVersion(), state.active())
                         : Stream.of(state.getLatestVersion()))
                 .filter(stream -> candidate == null || !candidate.isRolledBack() || !stream.equals(candidate.stream()))
+                .filter(stream -> stream.shardCount() == requireNonNullElse(request.shardCount(), stream.shardCount()))
                 .filter(stream -> hasRules(stream, rules))
                 .findFirst();
     }

@@ -43,7 +43,7 @@ public final class EmptySourceCheck implements DataLossCheck {
     @Override
     public long countReplicatedDocuments(StreamId streamId) {
         return new ReplicatorClient(cluster)
-                .estimateRowCounts(streamId.getOnlyShard()).join().values().stream()
+                .estimateRowCounts(streamId).join().values().stream()
                         .max(Long::compare)
                         .orElse(0L);
     }

@@ -8,10 +8,13 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -108,15 +111,15 @@ public final class MigrationController implements AutoCloseable {
                                 new DeploymentCheck(this::startComparison)::pollHoldReasons))
                 .planStep(state, stream -> observeStream(stream, state.candidate() != null), elapsedSeconds);
         if (next.equals(state) && state.isChangingInPlace()) {
-            int publishedRevision = readPublishedRevision(state.active().id());
+            int publishedRevision = readPublishedRevision(state.active());
             next = state.updateHistory(history -> history.withPublished(publishedRevision));
         }
         commitStep(state, next);
     }
 
     /** Returns 0 if the stream has no leader, which must not delay the rebuild after a loss. */
-    private int readPublishedRevision(StreamId streamId) {
-        return feeds.readLatestHead(streamId.getOnlyShard())
+    private int readPublishedRevision(StreamRecord stream) {
+        return feeds.readLatestHead(stream.getOnlyShard())
                 .thenApply(head -> head.rules().published())
                 .exceptionally(failure -> 0)
                 .completeOnTimeout(0, 4 * TICK_MILLIS, TimeUnit.MILLISECONDS)
@@ -181,37 +184,49 @@ public final class MigrationController implements AutoCloseable {
                     false,
                     isLost,
                     // A stream without a log cannot be sealed, but it publishes nothing more either.
-                    loss == StreamLoss.LOG ? fenceLostStream(stream.id()) : readFinalCheckpointId(stream.id()));
+                    loss == StreamLoss.LOG ? fenceLostStream(stream) : readFinalCheckpointId(stream));
         }
         if (!isMigrating || isLost) {
             return new StreamHealth(false, false, isLost, OptionalLong.empty());
         }
         var replicator = new ReplicatorClient(cluster);
-        StreamStatus status = replicator.getStatus(stream.getOnlyShard()).join();
-        boolean isBlocked = (status.state() == StreamState.STALLED
-                        && BLOCKING_REASON_CODES.contains(status.reasonCode()))
-                || (status.leader() == null
-                        && replicator.lacksDiskSpace(stream.getOnlyShard()).join());
+        ShardStatuses statuses = replicator.getStatuses(stream).join();
+        StreamStatus status = statuses.mergeStatuses();
         return new StreamHealth(
                 status.state() == StreamState.STREAMING
                         && status.checkpointId() > 0
                         && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS,
-                isBlocked,
+                stream.listShards().stream()
+                        .anyMatch(shardId -> isBlocked(replicator, shardId, statuses.getStatus(shardId))),
                 false,
                 OptionalLong.empty());
     }
 
-    private OptionalLong fenceLostStream(StreamId streamId) {
-
-        MetadataView fenced = cluster.metadata()
-                .update((metadataView, changes) ->
-                        SentinelEpoch.fenceStreams(List.of(streamId.getOnlyShard()), metadataView, changes))
-                .join();
-        return SentinelEpoch.readFrom(fenced).findMaxCheckpointId(streamId.getOnlyShard());
+    private static boolean isBlocked(ReplicatorClient replicator, ShardId shardId, StreamStatus status) {
+        return (status.state() == StreamState.STALLED && BLOCKING_REASON_CODES.contains(status.reasonCode()))
+                || (status.leader() == null
+                        && replicator.lacksDiskSpace(shardId).join());
     }
 
-    private OptionalLong readFinalCheckpointId(StreamId streamId) {
-        StreamHead head = feeds.readLatestHead(streamId.getOnlyShard()).join();
-        return head.state() == StreamState.RETIRED ? OptionalLong.of(head.checkpointId()) : OptionalLong.empty();
+    /** The shards that still have a log are fenced too, so that none of them delays the rebuild. */
+    private OptionalLong fenceLostStream(StreamRecord stream) {
+        MetadataView fenced = cluster.metadata()
+                .update((metadataView, changes) ->
+                        SentinelEpoch.fenceStreams(stream.listShards(), metadataView, changes))
+                .join();
+        return SentinelEpoch.readFrom(fenced).findMaxCommonCheckpointId(stream.id());
+    }
+
+    private OptionalLong readFinalCheckpointId(StreamRecord stream) {
+        return computeFinalCheckpointId(
+                Futures.collectAll(stream.listShards().stream().map(feeds::readLatestHead))
+                        .join());
+    }
+
+    /** Returns the highest checkpoint of the shards' {@code heads}, or nothing until all shards are sealed (S7). */
+    static OptionalLong computeFinalCheckpointId(List<StreamHead> heads) {
+        return heads.stream().allMatch(head -> head.state() == StreamState.RETIRED)
+                ? heads.stream().mapToLong(StreamHead::checkpointId).max()
+                : OptionalLong.empty();
     }
 }

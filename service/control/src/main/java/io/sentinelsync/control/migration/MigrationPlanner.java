@@ -213,6 +213,7 @@ final class MigrationPlanner {
     /** Returns a new stream with the latest rules of {@code lost} and their token policy. */
     private StreamRecord copyRules(StreamRecord lost, int version) {
         return new StreamRecord(streamIds.get(), lost.ruleSet(), version, lost.rulesText(), false)
+                .withShardCount(lost.shardCount())
                 .withTokenPolicies(revision -> lost.findLatestTokenPolicy());
     }
 }

@@ -91,10 +91,12 @@ public final class RuleSetRestore {
                     ? held.requested()
                     : findPolicy(state, stream).orElse(state.getDeployedPolicy(stream));
             policy.checkAssignable(current.applyChanges(current.getVersion(), changes), name);
+            ShardCounts.checkLevel(current, stream.shardCount());
             StreamId id = StreamId.generate(ThreadLocalRandom.current());
             new RuleSetState(
                             policy,
-                            new StreamRecord(id, name, stream.version(), stream.rulesText(), false),
+                            new StreamRecord(id, name, stream.version(), stream.rulesText(), false)
+                                    .withShardCount(stream.shardCount()),
                             null,
                             Math.max(state.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current)))
                     .writeTo(current, changes);

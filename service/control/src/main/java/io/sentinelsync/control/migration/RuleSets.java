@@ -33,6 +33,7 @@ import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.StatedTokenPolicy;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class RuleSets {
      * @param audience one string or a list; by default the file's or the current audiences, or the rule set's name
      * @param requiredClaim by default the file's or the current one; an empty string removes it
      * @param migrate whether a small change builds a second stream too
+     * @param shardCount by default the current one, or 1
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record DeployRequest(
@@ -72,7 +74,8 @@ public final class RuleSets {
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptRowLoss,
             @Nullable Double migrationSeconds,
             @Nullable Double retireAfterSeconds,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean migrate) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean migrate,
+            @Nullable Integer shardCount) {
         boolean asksForMigration() {
             return migrate || manual || migrationSeconds != null || retireAfterSeconds != null;
         }
@@ -102,7 +105,8 @@ public final class RuleSets {
                     acceptRowLoss,
                     migrationSeconds,
                     retireAfterSeconds,
-                    migrate);
+                    migrate,
+                    shardCount);
         }
 
         TokenPolicy overridePolicy(TokenPolicy current) {
@@ -174,7 +178,7 @@ public final class RuleSets {
 
     /** Returns what {@link #deployRules} would do now, and changes nothing. */
     public DeploymentPlan planDeployment(String name, DeployRequest request) {
-        SyncRules rules = compileRequest(name, request);
+        CompiledRules rules = compileRequest(name, request);
         MetadataView latest = metadata.readLatest().join();
         return methods.planDeployment(latest, name, addStatedPolicy(latest, name, request), rules);
     }
@@ -206,9 +210,12 @@ public final class RuleSets {
             long connectionCount,
             boolean isRollback,
             boolean isConfirmation) {
-        SyncRules rules = compileRequest(name, request);
+        CompiledRules rules = compileRequest(name, request);
         Optional<RuleSetState> initial = RuleSetState.findIn(metadataView, name);
-        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, rules));
+        Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, request, rules));
+        int shardCount = existing.map(StreamRecord::shardCount)
+                .orElseGet(
+                        () -> ShardCounts.selectCount(metadataView, initial.orElse(null), request.shardCount(), rules));
         TokenPolicyHistory policyHistory = initial.map(state -> methods.readPolicyHistory(metadataView, state))
                 .orElse(TokenPolicyHistory.EMPTY);
         if (initial.isPresent() && existing.isEmpty()) {
@@ -231,7 +238,7 @@ public final class RuleSets {
                         isRollback);
             }
         }
-        return deployStream(name, request, connectionCount, initial, policyHistory, existing, rules);
+        return deployStream(name, request, connectionCount, initial, policyHistory, existing, rules, shardCount);
     }
 
     /**
@@ -247,7 +254,7 @@ public final class RuleSets {
         return request.withStatedPolicy(stated);
     }
 
-    private SyncRules compileRequest(String name, DeployRequest request) {
+    private CompiledRules compileRequest(String name, DeployRequest request) {
         checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
         return RulesCompiler.compileRules(
                 requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name), database);
@@ -311,15 +318,17 @@ public final class RuleSets {
             Optional<RuleSetState> initial,
             TokenPolicyHistory policyHistory,
             Optional<StreamRecord> existing,
-            SyncRules rules) {
+            SyncRules rules,
+            int shardCount) {
         List<String> warnings = listWarnings(rules);
         String text = requireNonNullElse(request.rules(), "");
         StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
-                StreamId.generate(new SecureRandom()),
-                name,
-                initial.map(state -> state.getLatestVersion().version()).orElse(0) + 1,
-                text,
-                false));
+                        StreamId.generate(new SecureRandom()),
+                        name,
+                        initial.map(state -> state.getLatestVersion().version()).orElse(0) + 1,
+                        text,
+                        false)
+                .withShardCount(shardCount));
         var deployment = new Deployment(
                 stream,
                 request.manual(),
@@ -395,7 +404,7 @@ public final class RuleSets {
                     latest,
                     name,
                     new DeployRequest(
-                            rulesText, null, null, null, false, true, command.migrationSeconds(), null, false),
+                            rulesText, null, null, null, false, true, command.migrationSeconds(), null, false, null),
                     connectionCount.getAsLong(),
                     initial.getHeldRules() == null,
                     initial.getHeldRules() != null);

@@ -126,7 +126,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             return decideMigration("The stream has used up its revision numbers, and a new stream starts at 0.");
         }
         var replicator = new ReplicatorClient(cluster);
-        StreamStatus status = replicator.getStatus(active.id().getOnlyShard()).join();
+        StreamStatus status = replicator.getStatuses(active).join().mergeStatuses();
         if (status.state() == StreamState.STALLED) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
         }
@@ -165,9 +165,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                         new StoredBucketContents(
                                 storage,
                                 () -> ReadPoint.atCheckpoint(active.id().getOnlyShard(), head)),
-                        () -> replicator
-                                .estimateRowCounts(active.id().getOnlyShard())
-                                .join());
+                        () -> replicator.estimateRowCounts(active.id()).join());
         if (!isDryRun && holdReasons.isEmpty()) {
             enablePostImages(scope.after());
         }

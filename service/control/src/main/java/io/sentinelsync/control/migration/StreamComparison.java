@@ -42,8 +42,8 @@ public final class StreamComparison {
         CompiledRules activeRules = active.compileRules(findPublishedRules(active), database);
         CompiledRules candidateRules = candidate.compileRules(candidate.getLatestRules(), database);
         var replicator = new ReplicatorClient(cluster);
-        var activeCounts = replicator.estimateRowCounts(active.id().getOnlyShard());
-        var candidateCounts = replicator.estimateRowCounts(candidate.id().getOnlyShard());
+        var activeCounts = replicator.estimateRowCounts(active.id());
+        var candidateCounts = replicator.estimateRowCounts(candidate.id());
         List<String> reasons = RowLosses.describeLosses(
                 new RowLosses.Version(activeRules, activeCounts.join()),
                 new RowLosses.Version(candidateRules, candidateCounts.join()));

@@ -64,6 +64,7 @@ public record ClusterStatus(
      * @param resumableForSeconds how long it can stand still before it must re-snapshot; null if no limit is known
      * @param lagMillis null without a leader, because only a leader measures it. In JSON, this and {@code tokenAgeMillis}
      *     replace the fields of {@code status}, so a client reads zeros there
+     * @param slowestShard the index in {@code shards} of the shard whose leader, members and state the stream shows
      */
     public record StreamView(
             @JsonUnwrapped @JsonIgnoreProperties({"lagMillis", "tokenAgeMillis"})
@@ -82,7 +83,14 @@ public record ClusterStatus(
             @Nullable Long resumableForSeconds,
             @Nullable MigrationView migration,
             @Nullable Long lagMillis,
-            @Nullable Long tokenAgeMillis) {}
+            @Nullable Long tokenAgeMillis,
+            List<ShardView> shards,
+            int slowestShard) {
+        public StreamView {
+            // Releases before 0.6.0 omit the field.
+            shards = requireNonNullElse(shards, List.of());
+        }
+    }
 
     /**
      * A node.

@@ -3,9 +3,9 @@ package io.sentinelsync.control.status;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
-import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.migration.RuleSetState;
+import io.sentinelsync.control.migration.StreamLoss;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
 import java.util.ArrayList;
@@ -41,9 +41,7 @@ final class RuleSetConditions {
                                             state.tokenPolicy().formatSettings()))));
             if (candidatePermille > 0
                     && !state.promotesCandidate()
-                    && metadata.get(StreamPlacement.TABLE.getKey(active.getOnlyShard()))
-                            .filter(StreamPlacement::logLost)
-                            .isPresent()) {
+                    && StreamLoss.readFrom(metadata, active.id()) == StreamLoss.LOG) {
                 conditions.add(
                         createCondition(
                                 active,

@@ -11,6 +11,7 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.CounterRange;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
 import io.sentinelsync.replicator.StreamStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -110,9 +111,12 @@ final class SpoolConditions {
         return Math.max(Objects.requireNonNullElse(tokenExpiresInSeconds, 0L), isHeld ? freeBytes / bytesPerSecond : 0);
     }
 
+    /** Returns the backlog of the stream's slowest shard. */
     private static Stream<SpoolStatus.Backlog> findBacklog(SpoolStatus spool, StreamStatus stream) {
         return spool.backlogs().stream()
-                .filter(backlog -> backlog.shardId().equals(stream.id()) && backlog.counter() > 0);
+                .filter(backlog -> backlog.shardId().getStreamId().equals(stream.id()) && backlog.counter() > 0)
+                .min(Comparator.comparingLong(SpoolStatus.Backlog::counter))
+                .stream();
     }
 
     private static long countHealthyReaders(List<SpoolView> spools) {

@@ -10,7 +10,6 @@ import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
-import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.migration.RuleSetState;
 import io.sentinelsync.control.status.ClusterStatus.Load;
@@ -22,6 +21,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rpc.RpcMethod;
@@ -67,8 +67,8 @@ public final class StatusCollector {
         Optional<MetadataView> latestMetadata = readLatestMetadata();
         MetadataView metadata = latestMetadata.orElseGet(cluster.metadata()::getView);
         var replicator = new ReplicatorClient(cluster);
-        Map<StreamRecord, CompletableFuture<StreamStatus>> statuses =
-                Maps.toMap(metadata.list(StreamRecord.TABLE), stream -> replicator.getStatus(stream.getOnlyShard()));
+        Map<StreamRecord, CompletableFuture<ShardStatuses>> statuses =
+                Maps.toMap(metadata.list(StreamRecord.TABLE), replicator::getStatuses);
         CompletableFuture<StorageStatus> storageStatus = storage.readStatus();
         CompletableFuture<List<LoadSample>> load = loadArchive.collectSamples(LoadConditions.SAMPLE_COUNT);
         CompletableFuture<List<SpoolView>> spools = collectSpools(metadata);
@@ -180,9 +180,14 @@ public final class StatusCollector {
     private StreamView describeStream(
             MetadataView metadata,
             StreamRecord stream,
-            StreamStatus status,
+            ShardStatuses statuses,
             Collection<NodeReport> reports,
             List<SpoolView> spools) {
+        StreamStatus status = statuses.mergeStatuses();
+        List<ShardView> shards = stream.listShards().stream()
+                .map(shardId -> ShardView.fromStatus(metadata, shardId, statuses.getStatus(shardId)))
+                .toList();
+        int slowestIndex = statuses.findSlowestIndex();
         RuleSetState ruleSet = RuleSetState.findIn(metadata, stream.ruleSet()).orElseThrow();
         RuleSetState.Candidate candidate = ruleSet.candidate();
         boolean isActive = stream.id().equals(ruleSet.active().id());
@@ -205,10 +210,7 @@ public final class StatusCollector {
                 .orElse(null);
         return new StreamView(
                 status,
-                metadata.get(StreamPlacement.TABLE.getKey(stream.getOnlyShard())).stream()
-                        .flatMap(placement -> placement.members().stream())
-                        .map(Member::id)
-                        .toList(),
+                shards.get(slowestIndex).members(),
                 stream.ruleSet(),
                 stream.listRules().get(0).version(),
                 ruleSet.tokenPolicy().audiences().get(0),
@@ -223,7 +225,9 @@ public final class StatusCollector {
                         ? MigrationView.fromActive(ruleSet)
                         : MigrationView.fromCandidate(ruleSet, candidate, status.state()),
                 status.leader() == null ? null : status.lagMillis(),
-                status.leader() == null ? null : status.tokenAgeMillis());
+                status.leader() == null ? null : status.tokenAgeMillis(),
+                shards,
+                slowestIndex);
     }
 
     NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {

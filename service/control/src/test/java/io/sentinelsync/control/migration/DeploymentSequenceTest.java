@@ -583,8 +583,8 @@ class DeploymentSequenceTest {
         deployRules("second");
         runSeconds(1);
 
-        var request =
-                new DeployRequest(createRequest("second").rules(), null, null, null, false, true, null, null, false);
+        var request = new DeployRequest(
+                createRequest("second").rules(), null, null, null, false, true, null, null, false, null);
         assertThat(ruleSets.deployRules("north", request, 0).holdReason()).isNull();
         runSeconds(100);
         assertThat(getState().active().version()).isEqualTo(2);
@@ -704,14 +704,15 @@ class DeploymentSequenceTest {
                 .rules();
 
         for (DeployRequest request : List.of(
-                new DeployRequest(rules, null, List.of("north"), null, false, false, null, null, false),
-                new DeployRequest(rules, null, null, "role=staff", false, false, null, null, false))) {
+                new DeployRequest(rules, null, List.of("north"), null, false, false, null, null, false, null),
+                new DeployRequest(rules, null, null, "role=staff", false, false, null, null, false, null))) {
             assertThatThrownBy(() -> ruleSets.planDeployment("north", request))
                     .hasMessageContaining("differs from the file");
             assertThatThrownBy(() -> ruleSets.deployRules("north", request, 0))
                     .hasMessageContaining("differs from the file");
         }
-        var agreeing = new DeployRequest(rules, null, List.of("web", "north"), "", false, false, null, null, false);
+        var agreeing =
+                new DeployRequest(rules, null, List.of("web", "north"), "", false, false, null, null, false, null);
         assertThat(ruleSets.deployRules("north", agreeing, 0).changed()).isTrue();
     }
 
@@ -741,7 +742,7 @@ class DeploymentSequenceTest {
 
     private static DeployRequest createFileRequest(String column, String settings) {
         String rules = createRequest(column).rules().replace("edition: 3", "edition: 3, " + settings);
-        return new DeployRequest(rules, null, null, null, false, false, null, null, false);
+        return new DeployRequest(rules, null, null, null, false, false, null, null, false, null);
     }
 
     private MetadataView restoreExport(Map<String, Integer> versions) {
@@ -775,7 +776,8 @@ class DeploymentSequenceTest {
                 false,
                 10.0,
                 60.0,
-                false);
+                false,
+                null);
     }
 
     private CommandResult applyAction(String action) {

@@ -153,8 +153,8 @@ class InPlaceCommandTest {
         deployRules("third");
         assertThat(getState().active().history().getLastUncheckedRevision()).isEqualTo(1);
         String rules = getState().active().rulesText();
-        var restriction = new DeployRequest(rules, null, null, "staff=true", false, false, null, null, false);
-        var opening = new DeployRequest(rules, null, null, "", false, false, null, null, false);
+        var restriction = new DeployRequest(rules, null, null, "staff=true", false, false, null, null, false, null);
+        var opening = new DeployRequest(rules, null, null, "", false, false, null, null, false, null);
 
         assertThat(ruleSets.deployRules("north", restriction, 0).changed()).isTrue();
         assertThatThrownBy(() -> ruleSets.planDeployment("north", opening)).hasMessageContaining("upgrade every node");
@@ -224,7 +224,7 @@ class InPlaceCommandTest {
         String rules = getState().active().rulesText();
 
         ruleSets.deployRules(
-                "north", new DeployRequest(rules, null, null, "staff=true", false, false, null, null, false), 0);
+                "north", new DeployRequest(rules, null, null, "staff=true", false, false, null, null, false, null), 0);
 
         assertThat(getState().active().tokenPolicies()).isEqualTo(Map.of(0, TokenPolicy.ofAudience("north")));
         assertThat(getState()
@@ -255,7 +255,8 @@ class InPlaceCommandTest {
     void derivesRollbackWindowFromTheRequestedDurationOfTheMove() {
         String rules = createRequest("second", null, false).rules();
 
-        ruleSets.deployRules("north", new DeployRequest(rules, null, null, null, false, false, 1800.0, null, false), 0);
+        ruleSets.deployRules(
+                "north", new DeployRequest(rules, null, null, null, false, false, 1800.0, null, false, null), 0);
 
         assertThat(getState().candidate().getRollbackSeconds()).isEqualTo(1800);
     }
@@ -263,7 +264,8 @@ class InPlaceCommandTest {
     @Test
     void compilesAndReplacesQualifiedRulesAfterTheDatabaseIsRenamed() {
         String rules = createRequest("second", null, false).rules().replace("jobs", "app.jobs");
-        ruleSets.deployRules("north", new DeployRequest(rules, null, null, null, false, false, null, null, false), 0);
+        ruleSets.deployRules(
+                "north", new DeployRequest(rules, null, null, null, false, false, null, null, false, null), 0);
         var renamed = new RuleSets(
                 metadata, (code, streamId, message) -> {}, name -> List.of(), new ScriptedPlanner(), "renamed");
 
@@ -302,7 +304,8 @@ class InPlaceCommandTest {
                 false,
                 null,
                 null,
-                migrates);
+                migrates,
+                null);
     }
 
     private String applyAction(String action) {

@@ -198,6 +198,7 @@ class RulesHoldTest {
 
     private static DeployRequest createRequest(String column, List<String> audiences, boolean migrates) {
         String rules = "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id, %s_column FROM jobs'}}}";
-        return new DeployRequest(rules.formatted(column), null, audiences, null, false, false, null, null, migrates);
+        return new DeployRequest(
+                rules.formatted(column), null, audiences, null, false, false, null, null, migrates, null);
     }
 }

@@ -117,7 +117,9 @@ class StartupStatusTest {
                 null,
                 null,
                 null,
-                null);
+                null,
+                List.of(),
+                0);
         var diagnosis = new Diagnosis(
                 Instant.EPOCH,
                 false,

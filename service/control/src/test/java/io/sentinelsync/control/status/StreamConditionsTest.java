@@ -109,6 +109,8 @@ class StreamConditionsTest {
                 null,
                 migration,
                 0L,
-                0L);
+                0L,
+                List.of(),
+                0);
     }
 }

@@ -222,7 +222,7 @@ final class CheckpointRequests {
         }
         for (StreamId streamId : listAwaitedUnroutedStreams(request)) {
             if (!router.isFenced(streamId) && fenceUpdate.isDone()) {
-                fenceUpdate = environment.sentinel().fenceStream(streamId.getOnlyShard());
+                fenceUpdate = environment.sentinel().fenceStream(streamId);
             }
         }
     }
@@ -325,10 +325,7 @@ final class CheckpointRequests {
             } else if (isBypassed(streamId, request)) {
                 lowerBound = Math.max(
                         lowerBound,
-                        request.epoch
-                                        .findMaxCheckpointId(streamId.getOnlyShard())
-                                        .orElseThrow()
-                                + 1);
+                        request.epoch.findMaxCommonCheckpointId(streamId).orElseThrow() + 1);
             } else if (isExempt(streamId, request)) {
                 lowerBound =
                         Math.max(lowerBound, router.getView(streamId).getHead().checkpointId() + 1);
@@ -363,6 +360,6 @@ final class CheckpointRequests {
 
     private boolean isBypassed(StreamId streamId, PendingRequest request) {
         return !streamId.equals(getRoutedStream(request))
-                && request.epoch.findMaxCheckpointId(streamId.getOnlyShard()).isPresent();
+                && request.epoch.findMaxCommonCheckpointId(streamId).isPresent();
     }
 }

@@ -6,6 +6,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -134,8 +135,9 @@ final class StreamRouter {
      * stream has followed. Only a leader of feature level 5 publishes above a fence without a check. The lifted fence stays in the metadata.
      */
     boolean mayHaveBypassed(Session session, StreamView routedView) {
+        // Below feature level 6, every stream has one shard.
         StreamFence fence =
-                epoch.findFence(routedView.getStreamId().getOnlyShard()).orElse(null);
+                epoch.findFence(ShardId.of(routedView.getStreamId(), 0, 1)).orElse(null);
         if (fence == null || areLiftsChecked) {
             return false;
         }
@@ -185,7 +187,7 @@ final class StreamRouter {
 
     /** Returns whether {@code streamId} has a fence according to this node's copy of the metadata, which can be stale. */
     boolean isFenced(StreamId streamId) {
-        return epoch.findMaxCheckpointId(streamId.getOnlyShard()).isPresent();
+        return epoch.findMaxCommonCheckpointId(streamId).isPresent();
     }
 
     boolean isMisrouted(Session session) {

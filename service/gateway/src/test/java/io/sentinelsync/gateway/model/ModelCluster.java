@@ -275,7 +275,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public synchronized CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
         return readStorage(() -> buckets.stream()
-                .map(bucket -> streams.get(point.shardId()).readSummary(point, bucket))
+                .map(bucket -> streams.get(point.shardId().getStreamId()).readSummary(point, bucket))
                 .toList());
     }
 
@@ -284,7 +284,8 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
             ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         ranges.forEach(range -> pageReadsByBucket.add(range.bucket()));
         return readStorage(() -> ranges.stream()
-                .map(range -> streams.get(point.shardId()).readPage(point, range, maxPageOperations, drawFault()))
+                .map(range -> streams.get(point.shardId().getStreamId())
+                        .readPage(point, range, maxPageOperations, drawFault()))
                 .toList());
     }
 
@@ -307,11 +308,14 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(ShardId shardId) {
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
         return callRemotely(() -> update((current, changes) -> {
             SentinelEpoch epoch = createEpoch(current);
-            if (epoch.findMaxCheckpointId(shardId).isEmpty()) {
-                changes.put(SentinelEpoch.KEY, epoch.addFence(shardId));
+            if (epoch.findMaxCommonCheckpointId(streamId).isEmpty()) {
+                for (ShardId shardId : StreamRecord.listShards(current, streamId)) {
+                    epoch = epoch.addFence(shardId);
+                }
+                changes.put(SentinelEpoch.KEY, epoch);
             }
         }));
     }

@@ -320,7 +320,7 @@ class UnroutedStreamTest {
     }
 
     private void setAndLiftFence(ModelStream stream) {
-        CompletableFuture<?> fenceUpdate = cluster.fenceStream(stream.getId().getOnlyShard());
+        CompletableFuture<?> fenceUpdate = cluster.fenceStream(stream.getId());
         simulation.deliverMessages();
         assertThat(fenceUpdate).isCompleted();
         publishOn(stream);

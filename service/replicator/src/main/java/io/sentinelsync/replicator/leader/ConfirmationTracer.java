@@ -81,7 +81,7 @@ final class ConfirmationTracer {
 
     private void recordBump(SentinelDocument bump, long fetchedAtNanos) {
         for (Stamp.Barrier barrier : bump.barriers()) {
-            if (barrier.shardId().equals(streamId)) {
+            if (barrier.shardId().getStreamId().equals(streamId)) {
                 context.sentinel().recordDelivery(barrier, fetchedAtNanos);
             }
         }

@@ -4,8 +4,10 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,15 +17,15 @@ import java.util.concurrent.CompletableFuture;
 final class CheckpointBounds {
     private CheckpointBounds() {}
 
-    /** Fences {@code stream} and raises the lower bound of its rule set above every checkpoint that it can have published. */
-    static CompletableFuture<MetadataView> raiseLowerBound(Metadata metadata, StreamRecord stream) {
-        var key = RuleSetRecord.TABLE.getKey(stream.ruleSet());
+    /** Fences {@code shardId} and raises the lower bound of its rule set above every checkpoint that it can have published. */
+    static CompletableFuture<MetadataView> raiseLowerBound(Metadata metadata, String ruleSet, ShardId shardId) {
+        var key = RuleSetRecord.TABLE.getKey(ruleSet);
         return metadata.update((metadataView, changes) -> metadataView
                 .get(key)
                 .ifPresent(routing -> changes.put(
                         key,
                         routing.withLowerBoundAtLeast(
-                                SentinelEpoch.fenceStreams(stream.listShards(), metadataView, changes)))));
+                                SentinelEpoch.fenceStreams(List.of(shardId), metadataView, changes)))));
     }
 
     /** The fence of a deleted stream stays. */

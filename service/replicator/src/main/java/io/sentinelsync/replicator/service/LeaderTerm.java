@@ -112,7 +112,8 @@ final class LeaderTerm implements AutoCloseable {
         cluster = context.cluster();
         meters = new StreamMeters(
                 context.meters(),
-                stream,
+                stream.ruleSet(),
+                shardId,
                 member::getState,
                 this::getHealth,
                 () -> isRepairingLoss,
@@ -336,7 +337,7 @@ final class LeaderTerm implements AutoCloseable {
             return true;
         }
 
-        lowerBoundUpdate = CheckpointBounds.raiseLowerBound(cluster.metadata(), stream)
+        lowerBoundUpdate = CheckpointBounds.raiseLowerBound(cluster.metadata(), stream.ruleSet(), shardId)
                 .thenApply(metadataView -> true)
                 .exceptionally(cause -> {
                     LOG.warn(
@@ -376,8 +377,11 @@ final class LeaderTerm implements AutoCloseable {
         return CompletableFuture.allOf(cluster.metadata().getView().list(StreamRecord.TABLE).stream()
                 .filter(other ->
                         other.ruleSet().equals(stream.ruleSet()) && !other.id().equals(stream.id()))
+
+                // No checkpoint that clients get from a stream exceeds that of any of its shards, so one shard
+                // suffices.
                 .map(other -> ReplicatorRpc.callMembers(
-                                cluster, other.id().getOnlyShard(), ReplicatorRpc.PROBE_MEMBER, probe -> false)
+                                cluster, other.getShard(shardId.getIndex()), ReplicatorRpc.PROBE_MEMBER, probe -> false)
                         .thenAcceptAsync(
                                 probes -> current.callProtocol((protocol, nowNanos) ->
                                         probes.forEach(probe -> protocol.observeRuleSet(0, probe.checkpointId()))),

@@ -1,8 +1,12 @@
 package io.sentinelsync.replicator.service;
 
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.RowCountEstimator;
 import io.sentinelsync.rpc.RetryPolicy;
@@ -11,8 +15,10 @@ import io.sentinelsync.rules.OutputTable;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Inspects and controls streams from any node. Thread-safe and non-blocking. */
@@ -28,6 +34,11 @@ public final class ReplicatorClient {
 
     public ReplicatorClient(ClusterClient cluster) {
         this.cluster = cluster;
+    }
+
+    /** Returns {@link #getStatus} of each shard. */
+    public CompletableFuture<ShardStatuses> getStatuses(StreamRecord stream) {
+        return callShards(stream.listShards(), this::getStatus).thenApply(ShardStatuses::new);
     }
 
     /**
@@ -55,30 +66,50 @@ public final class ReplicatorClient {
     }
 
     /**
-     * Starts a re-snapshot, or restarts an incomplete snapshot, and completes when that is logged. Fails with
+     * Starts a re-snapshot of every shard, or restarts an incomplete snapshot, and completes when that is logged. Fails with
      * STREAM_UNAVAILABLE or STREAM_RETIRED.
      */
-    public CompletableFuture<Void> requestResnapshot(ShardId shardId) {
-        return sendCommand(shardId, ReplicatorRpc.REQUEST_RESNAPSHOT).thenAccept(unused -> {});
+    public CompletableFuture<Void> requestResnapshot(StreamId streamId) {
+        return sendCommand(streamId, ReplicatorRpc.REQUEST_RESNAPSHOT).thenAccept(unused -> {});
     }
 
     /** Ends the stream's wait for the reload of dropped collections, and returns whether it was waiting. Fails like {@link #requestResnapshot}. */
-    public CompletableFuture<Boolean> endReloadWait(ShardId shardId) {
-        return sendCommand(shardId, ReplicatorRpc.END_RELOAD_WAIT);
+    public CompletableFuture<Boolean> endReloadWait(StreamId streamId) {
+        return sendCommand(streamId, ReplicatorRpc.END_RELOAD_WAIT).thenApply(results -> results.contains(true));
     }
 
     /** Returns how many documents have a row in each table; see {@link RowCountEstimator}. Needs feature level 2. */
-    public CompletableFuture<Map<OutputTable, Long>> estimateRowCounts(ShardId shardId) {
-        return callLeader(shardId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, ROW_COUNT_TIMEOUT)
-                .thenApply(counts -> Arrays.stream(counts)
-                        .collect(Collectors.toMap(ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count)));
+    public CompletableFuture<Map<OutputTable, Long>> estimateRowCounts(StreamId streamId) {
+        return callShards(
+                        listShards(streamId),
+                        shardId -> callLeader(shardId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, ROW_COUNT_TIMEOUT))
+                .thenApply(counts -> counts.stream()
+                        .flatMap(Arrays::stream)
+                        .collect(Collectors.toMap(
+                                ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count, Long::sum)));
     }
 
-    /** Waits for an election, but sends the command only once, because a repeated one would restart the snapshot. */
-    private <R> CompletableFuture<R> sendCommand(ShardId shardId, RpcMethod<ShardId, R> method) {
+    /**
+     * Waits until every shard has a leader, so that no shard gets a command which another one cannot receive. Sends the
+     * command only once, because a repeated one would restart the snapshot.
+     */
+    private <R> CompletableFuture<List<R>> sendCommand(StreamId streamId, RpcMethod<ShardId, R> method) {
+        List<ShardId> shardIds = listShards(streamId);
         return LEADER_SEARCH
-                .retryCall(unused -> findLeader(shardId), () -> false)
-                .thenCompose(leader -> cluster.rpc().call(leader.address(), method, shardId, RESNAPSHOT_TIMEOUT));
+                .retryCall(unused -> callShards(shardIds, this::findLeader), () -> false)
+                .thenCompose(leaders -> callShards(
+                        shardIds,
+                        shardId -> cluster.rpc()
+                                .call(leaders.get(shardId.getIndex()).address(), method, shardId, RESNAPSHOT_TIMEOUT)));
+    }
+
+    private List<ShardId> listShards(StreamId streamId) {
+        return StreamRecord.listShards(cluster.metadata().getView(), streamId);
+    }
+
+    private static <R> CompletableFuture<List<R>> callShards(
+            List<ShardId> shardIds, Function<ShardId, CompletableFuture<R>> call) {
+        return Futures.collectAll(shardIds.stream().map(call));
     }
 
     private <R> CompletableFuture<R> callLeader(ShardId shardId, RpcMethod<ShardId, R> method, Duration timeout) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one member's {@link StreamStatus} from its applied state. Thread-safe. */
 final class StatusReporter {
-    private static final int MAX_LISTED_REJECTIONS = 100;
+
     private static final double MIN_FRACTION_FOR_ESTIMATE = 0.002;
 
     private record ProgressSample(double fraction, long nanos) {}
@@ -156,7 +156,7 @@ final class StatusReporter {
 
     private List<StreamStatus.RejectedDocument> listRejectedDocuments() {
         return index
-                .readRange(IndexKeys.REJECTIONS_START, IndexKeys.REJECTIONS_END, MAX_LISTED_REJECTIONS)
+                .readRange(IndexKeys.REJECTIONS_START, IndexKeys.REJECTIONS_END, StreamStatus.MAX_LISTED_REJECTIONS)
                 .entrySet()
                 .stream()
                 .map(entry -> new StreamStatus.RejectedDocument(

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
-import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.protocol.StreamHealth;
@@ -18,7 +18,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The meters of a stream. They exist only on its leader, so that each stream has one series. */
+/** The meters of a stream shard. They exist only on its leader, so that each shard has one series. */
 final class StreamMeters implements AutoCloseable {
     private static final String PREFIX = "sentinelsync.replicator.";
 
@@ -28,14 +28,21 @@ final class StreamMeters implements AutoCloseable {
 
     StreamMeters(
             MeterRegistry registry,
-            StreamRecord stream,
+            String ruleSet,
+            ShardId shardId,
             Supplier<AppliedState> state,
             Supplier<StreamHealth> health,
             BooleanSupplier isRepairingLoss,
             LongSupplier diskBytes,
             Supplier<StorageLag> storageLag) {
         this.registry = registry;
-        tags = Tags.of("stream", stream.id().toString(), "rule_set", stream.ruleSet());
+        tags = Tags.of(
+                "stream",
+                shardId.getStreamId().toString(),
+                "rule_set",
+                ruleSet,
+                "shard",
+                Integer.toString(shardId.getIndex()));
         addCounter("changes", () -> state.get().progress().changeCount());
         addCounter("operations", () -> state.get().progress().operationCount());
         addCounter("resnapshots", () -> state.get().progress().resnapshotCount());

@@ -141,7 +141,7 @@ class ReplicatorServiceIT {
         startStream(Long.MAX_VALUE);
         assertThat(readOperations(documentCount)).hasSize(documentCount);
 
-        createClient().requestResnapshot(STREAM_ID).join();
+        createClient().requestResnapshot(STREAM_ID.getStreamId()).join();
         StreamStatus resnapshotted = waitForState(StreamState.STREAMING);
         assertThat(resnapshotted.resnapshotCount()).isEqualTo(1);
         assertThat(resnapshotted.lastSnapshotReason()).startsWith("RESNAPSHOT_REQUESTED");
@@ -150,7 +150,7 @@ class ReplicatorServiceIT {
 
         requestSeal();
         waitForState(StreamState.RETIRED);
-        assertThatThrownBy(createClient().requestResnapshot(STREAM_ID)::join)
+        assertThatThrownBy(createClient().requestResnapshot(STREAM_ID.getStreamId())::join)
                 .matches(failure -> ServiceException.hasCode(failure, ReplicatorError.STREAM_RETIRED));
 
         getMetadata()
@@ -239,7 +239,7 @@ class ReplicatorServiceIT {
         writeOrder(1, "ana", Arrays.toString(new Random(1).longs(20_000).toArray()));
         readOperations(1);
         nodes.values().forEach(node -> node.isSourceReachable = false);
-        createClient().requestResnapshot(STREAM_ID).join();
+        createClient().requestResnapshot(STREAM_ID.getStreamId()).join();
         nodes.values().forEach(ReplicatorNode::close);
         cluster.stopNodes(0, 1, 2);
         cluster.startNodes(0, 1, 2);
@@ -259,7 +259,7 @@ class ReplicatorServiceIT {
         cluster.stopNodes(0, 1, 2);
         cluster.startNodes(0, 1, 2);
 
-        CompletableFuture<Void> request = createClient().requestResnapshot(STREAM_ID);
+        CompletableFuture<Void> request = createClient().requestResnapshot(STREAM_ID.getStreamId());
         startStream(Long.MAX_VALUE);
 
         request.join();
@@ -336,7 +336,7 @@ class ReplicatorServiceIT {
             node.isSourceReachable = false;
             node.discardsEvents = true;
         });
-        createClient().requestResnapshot(STREAM_ID).join();
+        createClient().requestResnapshot(STREAM_ID.getStreamId()).join();
         nodes.values().forEach(ReplicatorNode::close);
         cluster.stopNodes(0, 1, 2);
         cluster.startNodes(0, 1, 2);
@@ -349,14 +349,14 @@ class ReplicatorServiceIT {
     void recordsResnapshotsThatEndedBeforeTheirLeaderStoredAnyEvent() {
         startStream(Long.MAX_VALUE);
         waitForState(StreamState.STREAMING);
-        createClient().requestResnapshot(STREAM_ID).join();
+        createClient().requestResnapshot(STREAM_ID.getStreamId()).join();
         waitUntil(() -> getMetadata()
                 .getView()
                 .list(SnapshotEventAuditor.Coverage.TABLE)
                 .contains(new SnapshotEventAuditor.Coverage(STREAM_ID, 1, true)));
         nodes.values().forEach(node -> node.discardsEvents = true);
         for (int count = 0; count < 2; count++) {
-            createClient().requestResnapshot(STREAM_ID).join();
+            createClient().requestResnapshot(STREAM_ID.getStreamId()).join();
             waitForState(StreamState.STREAMING);
         }
         nodes.values().forEach(ReplicatorNode::close);

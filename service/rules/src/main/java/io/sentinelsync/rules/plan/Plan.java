@@ -5,6 +5,7 @@ import io.sentinelsync.rules.bson.BsonTranscoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** The internal form of a rules file of any dialect. */
@@ -38,6 +39,33 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
                                         .toList()))
                         .toList(),
                 transcoder);
+    }
+
+    /**
+     * Returns two queries that can put one row into different buckets with different columns. A client shows the version
+     * with the higher operation ID, so such rules need one sequencer for all buckets.
+     */
+    public Optional<List<BucketSource>> findOrderDependentSources() {
+        for (int index = 0; index < sources.size(); index++) {
+            for (BucketSource earlier : sources.subList(0, index)) {
+                if (dependsOnOrder(earlier, sources.get(index))) {
+                    return Optional.of(List.of(earlier, sources.get(index)));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean dependsOnOrder(BucketSource first, BucketSource second) {
+        RowQuery query = first.query();
+        RowQuery other = second.query();
+        boolean isSameBucket = first.prefix().equals(second.prefix()) && query.keyCount() == 0;
+        return query.projection() != null
+                && other.projection() != null
+                && !isSameBucket
+                && query.collections().overlapsPattern(other.collections())
+                && query.getTablePattern().overlapsPattern(other.getTablePattern())
+                && !query.projection().equals(other.projection());
     }
 
     /** Hashes everything that affects rows or buckets, which excludes line numbers. */

@@ -10,6 +10,7 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -87,7 +88,7 @@ public final class ProvisionalSentinel implements SentinelClient, AutoCloseable 
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(ShardId shardId) {
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
         return failedFuture(createRefusal());
     }
 

@@ -20,6 +20,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
@@ -213,14 +214,9 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     @Override
-    public CompletableFuture<?> fenceStream(ShardId shardId) {
-        return cluster.metadata().update((metadataView, changes) -> {
-            if (SentinelEpoch.readFrom(metadataView)
-                    .findMaxCheckpointId(shardId)
-                    .isEmpty()) {
-                SentinelEpoch.fenceStreams(List.of(shardId), metadataView, changes);
-            }
-        });
+    public CompletableFuture<?> fenceStream(StreamId streamId) {
+        return cluster.metadata()
+                .update((metadataView, changes) -> SentinelEpoch.fenceUnboundedStream(streamId, metadataView, changes));
     }
 
     @Override

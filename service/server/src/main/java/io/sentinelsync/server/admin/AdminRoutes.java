@@ -125,14 +125,14 @@ public final class AdminRoutes {
         router.addRoute("GET /admin/streams/:stream", request -> getStream(metadata, request));
         router.addRoute("POST /admin/streams/:stream/resnapshot", request -> {
             StreamRecord stream = getStream(metadata, request);
-            replicator.requestResnapshot(stream.getOnlyShard()).join();
+            replicator.requestResnapshot(stream.id()).join();
             return describeResult(stream, "Requested a re-snapshot. `status` shows its progress.");
         });
         router.addRoute("POST /admin/streams/:stream/end-reload-wait", request -> {
             StreamRecord stream = getStream(metadata, request);
             return describeResult(
                     stream,
-                    replicator.endReloadWait(stream.getOnlyShard()).join()
+                    replicator.endReloadWait(stream.id()).join()
                             ? "Ended the wait. It scans the dropped collections now."
                             : "Nothing changed, because it was not waiting for a reload.");
         });

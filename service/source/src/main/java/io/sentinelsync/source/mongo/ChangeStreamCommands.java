@@ -47,7 +47,7 @@ final class ChangeStreamCommands {
         return new BsonDocument("aggregate", new BsonInt32(1))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
-                .append("comment", new BsonString(shardId.toString()));
+                .append("comment", new BsonString(shardId.getStreamId().toString()));
     }
 
     /** Returns a DocumentDB {@code aggregate} for all collections of {@code database} except {@code excludedNames}. */

@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 /** Gives the simulation the package-private {@link RecoveryFence} and {@link CheckpointBounds} of one leader. */
 public final class SimulatedRecovery {
     private final Metadata metadata;
+    private final ShardId shardId;
     private final RecoveryFence recoveryFence;
 
     /** {@code membersAgree} is the result of {@link ReplicatedLog#proveLogComplete}, which a restore of all members also passes. */
@@ -24,6 +25,7 @@ public final class SimulatedRecovery {
             BooleanSupplier isUnverified,
             boolean membersAgree) {
         this.metadata = metadata;
+        this.shardId = shardId;
         ReplicatedLog log =
                 Reflection.newProxy(ReplicatedLog.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "isRecoveryUnverified" -> isUnverified.getAsBoolean();
@@ -42,6 +44,6 @@ public final class SimulatedRecovery {
     }
 
     public CompletableFuture<?> raiseLowerBound(StreamRecord stream) {
-        return CheckpointBounds.raiseLowerBound(metadata, stream);
+        return CheckpointBounds.raiseLowerBound(metadata, stream.ruleSet(), shardId);
     }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,10 +107,15 @@ public final class ServiceControl {
         String rules = RuleGenerator.generateRules(fleet, view);
         // A workload's filters shrink tables on purpose, so the deployment must not wait for a confirmation.
         // A build whose status has no feature level holds no deployment, and refuses the field.
-        Map<String, Object> options =
-                admin.waitForStatus(COMMAND_TIMEOUT, status -> true).has("featureLevel")
-                        ? Map.of("manual", true, "acceptRowLoss", true)
-                        : Map.of("manual", true);
+        JsonNode current = admin.waitForStatus(COMMAND_TIMEOUT, status -> true);
+        Map<String, Object> options = new HashMap<>(Map.of("manual", true));
+        if (current.has("featureLevel")) {
+            options.put("acceptRowLoss", true);
+        }
+        // An earlier release refuses this field too, and an omitted count would keep that of the replaced stream.
+        if (fleet.getViews().stream().anyMatch(other -> other.getSpec().shardCount() > 1)) {
+            options.put("shardCount", view.getSpec().shardCount());
+        }
         retryCommand(() -> deployments.put(
                 stream,
                 new Deployment(
@@ -263,7 +269,8 @@ public final class ServiceControl {
             case SENTINEL_WRITER -> status.path("sentinelWriter").asText().equals(nodeId) ? 1 : 0;
             case REPLICATOR_OF ->
                 findStreamStatus(status, target.stream())
-                                .filter(stream -> stream.path("leader").asText().equals(nodeId))
+                                .filter(stream ->
+                                        stream.findValuesAsText("leader").contains(nodeId))
                                 .isPresent()
                         ? 1
                         : 0;

@@ -40,6 +40,13 @@ final class WorkloadOptions {
     @Option(names = "--seed", paramLabel = "SEED", description = "Replace the seed.")
     private @Nullable Long seed;
 
+    @Option(
+            names = "--shards",
+            paramLabel = "COUNT",
+            hidden = true,
+            description = "Replace the shards of every stream.")
+    private @Nullable Integer shardCount;
+
     WorkloadFile readWorkloadFile() {
         if (file == null) {
             throw new ServiceException(BenchError.INVALID_BENCH_OPTIONS, "The option --workload is required.");
@@ -54,7 +61,8 @@ final class WorkloadOptions {
                         warmupSeconds,
                         durationSeconds,
                         nodeCount,
-                        seed));
+                        seed,
+                        shardCount));
         workloadFile.parseWorkload();
         return workloadFile;
     }

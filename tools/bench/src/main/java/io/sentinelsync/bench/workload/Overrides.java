@@ -2,6 +2,7 @@ package io.sentinelsync.bench.workload;
 
 import io.sentinelsync.bench.BenchError;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,8 +24,9 @@ public record Overrides(
         @Nullable Double warmupSeconds,
         @Nullable Double durationSeconds,
         @Nullable Integer nodeCount,
-        @Nullable Long seed) {
-    public static final Overrides NONE = new Overrides(false, null, null, null, null, null, null, null);
+        @Nullable Long seed,
+        @Nullable Integer shardCount) {
+    public static final Overrides NONE = new Overrides(false, null, null, null, null, null, null, null, null);
 
     public Overrides {
         checkMinimum("--scale", scaleFactor, 1e-6);
@@ -33,6 +35,11 @@ public record Overrides(
         checkMinimum("--warmup", warmupSeconds, 0);
         checkMinimum("--duration", durationSeconds, 1);
         checkMinimum("--nodes", nodeCount, 1);
+        if (shardCount != null && !ShardId.isValidCount(shardCount)) {
+            throw new ServiceException(
+                    BenchError.INVALID_BENCH_OPTIONS,
+                    "--shards must be a power of two from 1 to %d, found %d.".formatted(ShardId.MAX_COUNT, shardCount));
+        }
     }
 
     private static void checkMinimum(String option, @Nullable Number value, double minimum) {
@@ -53,7 +60,8 @@ public record Overrides(
                         formatOption("--warmup", warmupSeconds),
                         formatOption("--duration", durationSeconds),
                         formatOption("--nodes", nodeCount),
-                        formatOption("--seed", seed))
+                        formatOption("--seed", seed),
+                        formatOption("--shards", shardCount))
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -64,6 +72,14 @@ public record Overrides(
 
     Overrides withColdDataFactor(double factor) {
         return new Overrides(
-                scaleDown, scaleFactor, factor, hotDataFactor, warmupSeconds, durationSeconds, nodeCount, seed);
+                scaleDown,
+                scaleFactor,
+                factor,
+                hotDataFactor,
+                warmupSeconds,
+                durationSeconds,
+                nodeCount,
+                seed,
+                shardCount);
     }
 }

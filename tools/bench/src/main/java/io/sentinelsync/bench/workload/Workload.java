@@ -69,7 +69,8 @@ public record Workload(
             int replaces,
             OptionalDouble startAtSeconds,
             Map<Integer, Double> keepFractions,
-            Set<String> omittedFields) {}
+            Set<String> omittedFields,
+            int shardCount) {}
 
     /** A network profile. */
     public record Link(

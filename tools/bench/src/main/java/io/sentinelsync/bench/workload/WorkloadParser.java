@@ -9,6 +9,7 @@ import io.sentinelsync.bench.workload.Workload.CollectionSpec;
 import io.sentinelsync.bench.workload.Workload.InitialState;
 import io.sentinelsync.bench.workload.Workload.Link;
 import io.sentinelsync.bench.workload.Workload.StreamSpec;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.simulator.RandomValue;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -181,7 +182,16 @@ final class WorkloadParser {
                         value -> OptionalDouble.of(scaling.time().compressTime(value.asNumber())),
                         OptionalDouble.empty()),
                 keepFractions,
-                Set.copyOf(entry.readList("omit_fields", value -> fieldNames.get(value.asIndexIn(fieldNames)))));
+                Set.copyOf(entry.readList("omit_fields", value -> fieldNames.get(value.asIndexIn(fieldNames)))),
+                Objects.requireNonNullElse(
+                        overrides.shardCount(), entry.readField("shards", WorkloadParser::parseShardCount, 1)));
+    }
+
+    private static int parseShardCount(YamlValue value) {
+        if (!ShardId.isValidCount(value.asPositiveCount())) {
+            throw value.createError("must be a power of two from 1 to " + ShardId.MAX_COUNT);
+        }
+        return value.asPositiveCount();
     }
 
     private static Link parseLink(YamlValue link) {

@@ -27,7 +27,7 @@ class PeakWorkloadsTest {
 
     @Test
     void reducesHotDocumentsOfTabletsCrewsAndRegions() {
-        WorkloadFile file = readFile("peak.yaml", new Overrides(false, null, null, 0.01, null, null, null, null));
+        WorkloadFile file = readFile("peak.yaml", new Overrides(false, null, null, 0.01, null, null, null, null, null));
 
         assertThat(file.parseWorkload().collections())
                 .extracting(Workload.CollectionSpec::documentsPerOwner)

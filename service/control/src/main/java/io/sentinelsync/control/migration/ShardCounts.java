@@ -1,0 +1,70 @@
+package io.sentinelsync.control.migration;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.control.migration.RuleSetState.Candidate;
+import io.sentinelsync.core.ShardId;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import org.jspecify.annotations.Nullable;
+
+/** Selects and checks the number of stream shards of a deployment. No I/O. */
+final class ShardCounts {
+    private ShardCounts() {}
+
+    /** Returns the count of the version that the rule set has or is moving to, or 1 for a new rule set. */
+    static int getCurrentCount(@Nullable RuleSetState state) {
+        if (state == null) {
+            return 1;
+        }
+        Candidate candidate = state.candidate();
+        boolean isCandidateAbandoned = candidate != null
+                && candidate.migration().queued() == null
+                && (candidate.isRolledBack() || candidate.migration().discardsCandidate());
+        return (isCandidateAbandoned ? state.active() : state.getLatestVersion()).shardCount();
+    }
+
+    /** Returns {@code requestedCount}, or the current count without one. Throws if a stream cannot have that count. */
+    static int selectCount(
+            MetadataView metadata,
+            @Nullable RuleSetState state,
+            @Nullable Integer requestedCount,
+            CompiledRules rules) {
+        int currentCount = getCurrentCount(state);
+        int count = requestedCount == null ? currentCount : requestedCount;
+        checkArgument(
+                ShardId.isValidCount(count),
+                "shardCount=%s must be a power of two from 1 to %s.",
+                count,
+                ShardId.MAX_COUNT);
+        if (count == 1) {
+            return count;
+        }
+        checkArgument(
+                count == currentCount || Boolean.getBoolean(ShardId.TEST_PROPERTY),
+                "shardCount=%s is not supported: this release runs each stream as one shard.",
+                count);
+        checkLevel(metadata, count);
+        rules.getPlan().findOrderDependentSources().ifPresent(sources -> {
+            throw new IllegalArgumentException(
+                    "The queries of %s (line %d) and %s (line %d) can give one row different columns, and with shardCount=%d a client could show either version. Remedy: select the same columns in both, give one a table alias, or deploy with --shards 1."
+                            .formatted(
+                                    sources.get(0).ruleName(),
+                                    sources.get(0).line(),
+                                    sources.get(1).ruleName(),
+                                    sources.get(1).line(),
+                                    count));
+        });
+        return count;
+    }
+
+    /** Throws if a node of the cluster can be unable to run a stream with {@code count} shards. */
+    static void checkLevel(MetadataView metadata, int count) {
+        checkArgument(
+                count == 1 || metadata.isEnabled(FeatureLevel.LEVEL_6),
+                "shardCount=%s needs feature level 6, but the cluster has level %s. Remedy: upgrade every node, and repeat the command once `status` shows that level.",
+                count,
+                metadata.getFeatureLevel());
+    }
+}
