@@ -70,6 +70,9 @@ public interface Source extends SentinelStore, AutoCloseable {
      */
     Optional<DocumentKey> findLastKey(String collection, KeyRange range);
 
+    /** Returns whether an index lets {@link #readChunk} examine only the matches of {@code filter}. The result can be a minute old. */
+    boolean isFilterIndexed(String collection, BsonDocument filter);
+
     /**
      * Reads the sentinel and then, on the same server, the first documents of {@code range}: at most
      * {@code maxDocumentCount} and about 16 MiB.

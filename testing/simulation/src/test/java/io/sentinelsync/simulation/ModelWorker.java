@@ -108,7 +108,9 @@ final class ModelWorker implements ScanWorker.ChunkSource {
 
     @Override
     public CompletableFuture<Chunk> readChunk(
-            List<StreamId> streams, PendingRange range, int maxDocumentCount, boolean allowsFilter) {
+            List<StreamId> streams, PendingRange range, int maxDocumentCount, ScanWorker.FilterMode filterMode) {
+        // The model source has no index.
+        boolean allowsFilter = filterMode == ScanWorker.FilterMode.ANY;
         reads.add(streams);
         scannedCollections.add(range.collection());
         filteredReadCount += allowsFilter ? 1 : 0;

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.scan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.sentinelsync.core.BackgroundBudget;
@@ -22,14 +23,23 @@ final class ReadThrottle {
 
     private static final int MIN_TIMED_DOCUMENT_COUNT = 32;
 
+    /** Half of the source's default timeout for a page. Reads that take this long queue at the source, so fewer run at once. */
+    private static final long CONGESTED_READ_NANOS = SECONDS.toNanos(2);
+
     /** How much unused time a rate limit carries over. It covers the period of the worker's timer. */
     private static final long MAX_CREDIT_NANOS = MILLISECONDS.toNanos(100);
 
-    /** A started read. {@code nanosPerByte} is 0 without a rate limit. */
+    /**
+     * A started read.
+     *
+     * @param isFullSize whether memory limits the read, rather than what is known of the source's speed
+     * @param nanosPerByte 0 without a rate limit
+     */
     record Permit(
             String collection,
             int streamCount,
             int documentCount,
+            boolean isFullSize,
             long chunkBytes,
             double nanosPerByte,
             long startNanos) {}
@@ -39,12 +49,16 @@ final class ReadThrottle {
      *
      * @param minLatencyNanos the shortest duration since the last read of the minimum count, which no smaller read avoids; 0 if unknown
      */
-    private record ReadSize(long documentCount, int streamCount, long minLatencyNanos) {}
+    private record ReadSize(long documentCount, int streamCount, long minLatencyNanos, boolean isFullSize) {}
 
     private final WorkerLimits limits;
     private final BackgroundBudget budget;
     private final Map<String, ReadSize> readSizes = new HashMap<>();
     private int readCount;
+
+    /** Each timely read adds one and each late one halves it, so a slow source never has more reads than it ends in time. */
+    private int maxReadCount = 1;
+
     private long lastReadBytes;
     private long nextReadNanos;
 
@@ -56,7 +70,7 @@ final class ReadThrottle {
 
     /** Returns whether the worker's own limits allow a read. An urgent stream gets one read beyond the others, so that a small scan never waits for a large one's. */
     boolean canStartRead(boolean isUrgent, long nowNanos) {
-        return readCount < limits.readCount() + (isUrgent ? 1 : 0) && nowNanos - nextReadNanos >= 0;
+        return readCount < maxReadCount + (isUrgent ? 1 : 0) && nowNanos - nextReadNanos >= 0;
     }
 
     boolean hasBudget(boolean isUrgent, long nowNanos) {
@@ -90,11 +104,13 @@ final class ReadThrottle {
         nextReadNanos += (long) (chunkBytes * nanosPerByte);
         ReadSize size = readSizes.getOrDefault(
                 collection,
-                new ReadSize(Math.min(FIRST_DOCUMENT_COUNT, chunkBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES), 1, 0));
+                new ReadSize(
+                        Math.min(FIRST_DOCUMENT_COUNT, chunkBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES), 1, 0, false));
         // Each further stream can select every document.
         long count = size.documentCount() * size.streamCount() / Math.max(streamCount, size.streamCount());
         int documentCount = (int) Longs.constrainToRange(count, 1, Math.min(maxDocumentCount, MAX_DOCUMENT_COUNT));
-        return new Permit(collection, streamCount, documentCount, chunkBytes, nanosPerByte, nowNanos);
+        boolean isFullSize = size.isFullSize() || documentCount < count;
+        return new Permit(collection, streamCount, documentCount, isFullSize, chunkBytes, nanosPerByte, nowNanos);
     }
 
     /**
@@ -110,7 +126,12 @@ final class ReadThrottle {
         long minLatencyNanos = previous == null || documentCount == 0 ? 0 : previous.minLatencyNanos();
         long latencyNanos = Math.max(1, replyNanos - permit.startNanos());
         long countInTime = permit.documentCount() * (minLatencyNanos + TARGET_READ_NANOS) / latencyNanos;
-        long count = Math.max(MIN_TIMED_DOCUMENT_COUNT, countInTime);
+        // One fast read can have come from a cache, or have used up a credit of a throttled source.
+        long timedCount = Math.max(MIN_TIMED_DOCUMENT_COUNT, Math.min(countInTime, 2L * permit.documentCount()));
+        long count = timedCount;
+        maxReadCount = latencyNanos >= CONGESTED_READ_NANOS
+                ? Math.max(1, maxReadCount / 2)
+                : Math.min(limits.readCount(), maxReadCount + 1);
         if (documentCount > 0) {
             long documentBytes =
                     Math.max(sourceBytes, rowBytes / 2) / documentCount + EncodedChunk.OBJECT_OVERHEAD_BYTES;
@@ -124,7 +145,15 @@ final class ReadThrottle {
         if (readSizes.size() >= MAX_KNOWN_COLLECTIONS) {
             readSizes.clear();
         }
-        readSizes.put(permit.collection(), new ReadSize(count, permit.streamCount(), minLatencyNanos));
+        readSizes.put(
+                permit.collection(),
+                new ReadSize(count, permit.streamCount(), minLatencyNanos, documentCount > 0 && count < timedCount));
+    }
+
+    /** Makes the next scan start with one small read, because the source can be much slower by then. */
+    void discardMeasurements() {
+        readSizes.clear();
+        maxReadCount = 1;
     }
 
     void finishRead() {

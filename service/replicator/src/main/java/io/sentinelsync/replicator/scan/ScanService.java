@@ -23,9 +23,11 @@ import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EncodedChunk;
+import io.sentinelsync.replicator.scan.ScanWorker.FilterMode;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.runtime.ScanFilters;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
@@ -33,10 +35,9 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -104,11 +105,17 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     @Override
     public CompletableFuture<Chunk> readChunk(
-            List<StreamId> streams, PendingRange range, int maxDocumentCount, boolean allowsFilter) {
+            List<StreamId> streams, PendingRange range, int maxDocumentCount, FilterMode filterMode) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    BsonDocument filter =
-                            allowsFilter ? findCommonFilter(streams, range.collection()) : new BsonDocument();
+                    BsonDocument filter = filterMode == FilterMode.NONE
+                            ? new BsonDocument()
+                            : uniteFilters(streams, range.collection());
+                    if (filterMode == FilterMode.INDEXED
+                            && !filter.isEmpty()
+                            && !source.isFilterIndexed(range.collection(), filter)) {
+                        filter = new BsonDocument();
+                    }
                     Chunk chunk = source.readChunk(
                             findStreamId(streams.get(0)), range.collection(), range.keys(), filter, maxDocumentCount);
                     sourceBytes.increment((double) chunk.countBytes());
@@ -210,9 +217,8 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
                         failure)));
     }
 
-    /** Returns an empty filter unless all {@code streams} have the same. A disjunction rarely skips enough to pay off. */
-    private BsonDocument findCommonFilter(List<StreamId> streams, String collection) {
-        Set<BsonDocument> filters = new HashSet<>();
+    private BsonDocument uniteFilters(List<StreamId> streams, String collection) {
+        List<BsonDocument> filters = new ArrayList<>();
         for (StreamId streamId : streams) {
             try {
                 filters.add(getRules(streamId).rules().getScanFilter(collection));
@@ -221,7 +227,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
                 return new BsonDocument();
             }
         }
-        return filters.size() == 1 ? filters.iterator().next() : new BsonDocument();
+        return ScanFilters.uniteFilters(filters);
     }
 
     private StreamEvaluator getRules(StreamId rulesId) {

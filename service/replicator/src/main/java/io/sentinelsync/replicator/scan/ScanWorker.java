@@ -59,14 +59,22 @@ public final class ScanWorker {
 
     private static final long MAX_HOLD_NANOS = SECONDS.toNanos(60);
 
-    /** Reads carry no filter for this long after a stream's first request, because other streams are likely to join. */
+    /** Reads carry only an indexed filter for this long after a stream's first request, because other streams are likely to join. */
     private static final long FILTER_DELAY_NANOS = SECONDS.toNanos(3);
+
+    /** Which row filter a read may carry. */
+    public enum FilterMode {
+        NONE,
+        /** Only one that an index serves, so that the source examines no other documents. */
+        INDEXED,
+        ANY
+    }
 
     /** The source and the streams' rules. No call blocks. */
     public interface ChunkSource {
-        /** With {@code allowsFilter}, the source may skip documents that none of {@code streams} selects. */
+        /** The source may skip documents that none of {@code streams} selects, as far as {@code filterMode} allows. */
         CompletableFuture<Chunk> readChunk(
-                List<StreamId> streams, PendingRange range, int maxDocumentCount, boolean allowsFilter);
+                List<StreamId> streams, PendingRange range, int maxDocumentCount, FilterMode filterMode);
 
         /** Returns a key near the end of {@code range}. Any result gives a correct scan. */
         CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range);
@@ -229,11 +237,11 @@ public final class ScanWorker {
                 nowNanos);
         long readId = ++lastReadId;
         List<StreamId> streams = members.stream().map(member -> member.streamId).toList();
+        FilterMode filterMode = selectFilterMode(streams, permit, nowNanos);
         Futures.onCompletion(
                 read.getFirst().request.prefersTail()
                         ? readTail(streams, read.range(), permit.documentCount())
-                        : source.readChunk(
-                                streams, read.range(), permit.documentCount(), allowsFilter(streams, nowNanos)),
+                        : source.readChunk(streams, read.range(), permit.documentCount(), filterMode),
                 (chunk, failure) -> evaluateChunk(read, readId, permit, failure == null ? chunk : null, failure),
                 environment.getExecutor());
     }
@@ -246,20 +254,24 @@ public final class ScanWorker {
                     .filter(keys::containsKey)
                     .orElse(keys.start());
             return source.readChunk(
-                    streams, range.withKeys(new KeyRange(start, keys.end()), 0), maxDocumentCount, false);
+                    streams, range.withKeys(new KeyRange(start, keys.end()), 0), maxDocumentCount, FilterMode.NONE);
         });
     }
 
     /**
-     * A filtered read can examine a whole range of many gigabytes. Another scanning stream would examine it again, a rate limit
-     * could not count it, and a read that exceeds its timeout would make no progress.
+     * Without an index, a filtered read can examine a whole range of many gigabytes, and spares a slow source nothing. Another scanning
+     * stream would examine it again, a rate limit could not count it, and a read that exceeds its timeout would make no progress.
      */
     @GuardedBy("this")
-    private boolean allowsFilter(List<StreamId> streams, long nowNanos) {
-        return streams.containsAll(lastRequestNanos.keySet())
+    private FilterMode selectFilterMode(List<StreamId> streams, Permit permit, long nowNanos) {
+        if (hasFailedRead) {
+            return FilterMode.NONE;
+        }
+        boolean allowsAny = streams.containsAll(lastRequestNanos.keySet())
                 && nowNanos - newStreamNanos >= FILTER_DELAY_NANOS
                 && limits.clusterBytesPerSecond() == 0
-                && !hasFailedRead;
+                && permit.isFullSize();
+        return allowsAny ? FilterMode.ANY : FilterMode.INDEXED;
     }
 
     /** Evaluates the members' rules in parallel. One stream's failure does not affect the others. */
@@ -330,6 +342,7 @@ public final class ScanWorker {
         if (channels.isEmpty()) {
             lastRequestNanos.clear();
             hasFailedRead = false;
+            throttle.discardMeasurements();
         }
         plannedReads.clear();
         startReads();

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.BackgroundBudget;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +17,7 @@ class ReadThrottleTest {
 
     @Test
     void allowsOneMoreReadForUrgentStream() {
+        runReads(7, 1, 0);
         int readCount = 0;
         while (throttle.canStartRead(false, 0)) {
             throttle.startRead("orders", 1, 1000, false, 1, 0);
@@ -57,10 +60,11 @@ class ReadThrottleTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1, 3840, 3840, 1, 1, 1024",
+        "1, 3840, 3840, 1, 1, 128",
+        "1, 65280, 3840, 1, 1, 64",
         "1, 3840, 3840, 1000, 1, 32",
-        "1, 3840, 3840, 1, 8, 128",
-        "8, 3840, 32256, 1, 8, 256",
+        "1, 3840, 3840, 1, 8, 16",
+        "8, 3840, 523776, 1, 8, 16",
         "8, 16000000, 0, 1, 8, 1"
     })
     void sizesReadBySourceBytesRowBytesTimeAndStreams(
@@ -94,15 +98,48 @@ class ReadThrottleTest {
         assertThat(runReads(1000, latencyMillis, millisPerDocument)).isBetween(32, maxCount);
     }
 
+    /** All running reads share a source that returns 10 documents a second, and end together. */
+    @Test
+    void runsFewerReadsOnceTheyQueueAtSource() {
+        runReads(20, 1, 0);
+        for (int round = 0; round < 20; round++) {
+            List<ReadThrottle.Permit> permits = new ArrayList<>();
+            while (throttle.canStartRead(false, 0)) {
+                permits.add(throttle.startRead("parts", 1, 100_000, false, 1, 0));
+            }
+            assertThat(permits).hasSize(round == 0 ? 8 : 1);
+            long replyNanos = MILLISECONDS.toNanos(100L
+                    * permits.stream()
+                            .mapToInt(ReadThrottle.Permit::documentCount)
+                            .sum());
+            permits.forEach(permit -> finishRead(permit, replyNanos));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, true", "500, 0, true", "0, 5, false"})
+    void reachesFullSizeOnlyOnFastSource(long latencyMillis, long millisPerDocument, boolean isFullSize) {
+        assertThat(throttle.startRead("orders", 1, 100_000, false, 1, 0).isFullSize())
+                .isFalse();
+
+        runReads(20, latencyMillis, millisPerDocument);
+
+        assertThat(throttle.startRead("orders", 1, 100_000, false, 1, 0).isFullSize())
+                .isEqualTo(isFullSize);
+    }
+
+    private void finishRead(ReadThrottle.Permit permit, long replyNanos) {
+        throttle.recordSize(permit, permit.documentCount(), permit.documentCount() * 3840L, 0, replyNanos);
+        throttle.finishRead();
+    }
+
     /** Returns the document count of the last read. */
     private int runReads(int readCount, long latencyMillis, long millisPerDocument) {
         int count = 0;
         for (int index = 0; index < readCount; index++) {
             ReadThrottle.Permit permit = throttle.startRead("orders", 1, 100_000, false, 1, 0);
             count = permit.documentCount();
-            throttle.recordSize(
-                    permit, count, count * 3840L, 0, MILLISECONDS.toNanos(latencyMillis + count * millisPerDocument));
-            throttle.finishRead();
+            finishRead(permit, MILLISECONDS.toNanos(latencyMillis + count * millisPerDocument));
         }
         return count;
     }

@@ -4,7 +4,11 @@ import io.sentinelsync.rules.plan.Expr;
 import io.sentinelsync.rules.plan.Operator;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonDouble;
@@ -42,8 +46,26 @@ public final class ScanFilters {
                         .toList());
     }
 
-    static BsonDocument uniteFilters(List<BsonDocument> filters) {
-        return filters.stream().anyMatch(BsonDocument::isEmpty) ? new BsonDocument() : combineFilters("$or", filters);
+    /** Merges the memberships of each field into one, which an index can serve in key order. */
+    public static BsonDocument uniteFilters(List<BsonDocument> filters) {
+        if (filters.stream().anyMatch(BsonDocument::isEmpty)) {
+            return new BsonDocument();
+        }
+        List<BsonDocument> alternatives = new ArrayList<>();
+        Map<String, Set<BsonValue>> valuesByField = new LinkedHashMap<>();
+        for (BsonDocument filter : filters) {
+            String field = filter.getFirstKey();
+            if (filter.get(field) instanceof BsonDocument condition && condition.containsKey("$in")) {
+                valuesByField
+                        .computeIfAbsent(field, unused -> new LinkedHashSet<>())
+                        .addAll(condition.getArray("$in"));
+            } else {
+                alternatives.add(filter);
+            }
+        }
+        valuesByField.forEach(
+                (field, values) -> alternatives.add(createFilter(field, "$in", new BsonArray(List.copyOf(values)))));
+        return combineFilters("$or", alternatives);
     }
 
     private static BsonDocument translateCondition(Expr condition) {

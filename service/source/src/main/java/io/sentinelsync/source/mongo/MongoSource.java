@@ -57,6 +57,7 @@ public final class MongoSource implements Source {
     private final CatalogChecker checker;
     private final Map<ShardId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
     private final PostImageEnabler postImageEnabler = new PostImageEnabler();
+    private final ScanIndexes scanIndexes = new ScanIndexes();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
 
@@ -260,6 +261,11 @@ public final class MongoSource implements Source {
     @Override
     public Optional<DocumentKey> findLastKey(String collection, KeyRange range) {
         return runScan(collection, scanner -> scanner.findLastKey(range));
+    }
+
+    @Override
+    public boolean isFilterIndexed(String collection, BsonDocument filter) {
+        return scanIndexes.isFilterIndexed(collection, filter, read -> runRead(catalogTimeout, read));
     }
 
     @Override

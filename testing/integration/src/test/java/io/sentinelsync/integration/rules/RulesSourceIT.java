@@ -172,7 +172,13 @@ class RulesSourceIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"name = 'r7'", "name IN ('r7', '15', '0123456789abcdef01234567')", "region = 7"})
+    @ValueSource(
+            strings = {
+                "name = 'r7'",
+                "name IN ('r7', '15', '0123456789abcdef01234567')",
+                "region = 7",
+                "region = 7 OR region = 9 OR region IN (11, 12)"
+            })
     void scansEqualityThroughIndexOnFieldAndId(String condition) {
         MongoDatabase database = server.getClient().getDatabase("indexed");
         database.drop();
@@ -187,6 +193,11 @@ class RulesSourceIT {
 
         try (var source = MongoSource.connect(new SourceSettings(server.getUri(), "indexed", Duration.ofSeconds(20)))) {
             BsonDocument filter = compileCondition(condition).getScanFilter("t");
+            assertThat(source.isFilterIndexed("t", filter)).isTrue();
+            assertThat(source.isFilterIndexed("absent", filter)).isFalse();
+            assertThat(source.isFilterIndexed(
+                            "t", compileCondition(condition + " OR kind = 1").getScanFilter("t")))
+                    .isFalse();
             assertThat(source.readChunk(new StreamId(1), "t", KeyRange.ALL, filter, 10)
                             .documents())
                     .hasSize(10);
