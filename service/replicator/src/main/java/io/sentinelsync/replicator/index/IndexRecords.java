@@ -3,14 +3,17 @@ package io.sentinelsync.replicator.index;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.rules.OutputTable;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The index value of a document: the bucket, key and hash of each of its rows. A rejected document has a record with no
- * rows, and any other document without rows has no record.
+ * rows, and any other document without rows has no record. In a stream shard, each row's {@link Row#uncountedMask} follows, unless all are 0.
  */
 public final class IndexRecords {
     /** Identifies a row in a bucket. */
@@ -22,8 +25,13 @@ public final class IndexRecords {
     public static Bytes encodeRows(List<Row> rows) {
         var writer = new BinaryWriter(1 + 96 * rows.size());
         writer.writeList(rows, (row, output) -> output.writeLong(row.hash()));
+        int allMasks = 0;
         for (Row row : rows) {
             writer.writeString(row.bucket()).writeBytes(row.rowKey());
+            allMasks |= row.uncountedMask();
+        }
+        if (allMasks != 0) {
+            rows.forEach(row -> writer.writeByte(row.uncountedMask()));
         }
         return writer.toBytes();
     }
@@ -54,7 +62,26 @@ public final class IndexRecords {
 
     /** Returns a new map from each row's location to its hash, in row order. */
     public static Map<RowLocation, Long> decodeRows(Bytes record) {
+        return readRows(new BinaryReader(record));
+    }
+
+    /** Returns the tables for which the shard that has {@code record} counts its document. */
+    static Set<OutputTable> decodeCountedTables(Bytes record) {
         var reader = new BinaryReader(record);
+        Set<OutputTable> counted = new HashSet<>();
+        for (RowLocation row : readRows(reader).keySet()) {
+            int uncountedMask = reader.hasRemaining() ? reader.readByte() : 0;
+            List<OutputTable> tables = Row.listCountedTables(row.bucket(), row.rowKey());
+            for (int index = 0; index < tables.size(); index++) {
+                if ((uncountedMask & 1 << index) == 0) {
+                    counted.add(tables.get(index));
+                }
+            }
+        }
+        return counted;
+    }
+
+    private static Map<RowLocation, Long> readRows(BinaryReader reader) {
         Map<RowLocation, Long> rows = new LinkedHashMap<>();
         for (Long hash : reader.readList(BinaryReader::readLong)) {
             rows.put(new RowLocation(reader.readString(), reader.readBytes()), hash);

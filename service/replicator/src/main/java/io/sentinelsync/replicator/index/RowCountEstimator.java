@@ -5,7 +5,6 @@ import com.google.common.primitives.Doubles;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.stream.RowKey;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -93,10 +92,7 @@ public final class RowCountEstimator {
 
     private void countRange(Bytes start, Bytes end, double weight) {
         index.visitRange(start, end, (key, record) -> {
-            IndexRecords.decodeRows(record).keySet().stream()
-                    .flatMap(row -> OutputTable.streamCounted(row.bucket(), RowKey.decodeTable(row.rowKey())))
-                    .distinct()
-                    .forEach(table -> rowCounts.merge(table, weight, Double::sum));
+            IndexRecords.decodeCountedTables(record).forEach(table -> rowCounts.merge(table, weight, Double::sum));
             return true;
         });
     }

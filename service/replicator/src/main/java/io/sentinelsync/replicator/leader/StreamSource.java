@@ -64,6 +64,7 @@ public final class StreamSource {
                         rules::evaluateDocument,
                         () -> SentinelEpoch.readFrom(metadata.getView()),
                         () -> SentinelEpoch.readFrom(metadata.readLatest().join()))
+                .withShard(shardId)
                 .withEpochExtension((event, latest) -> isRecoveryUnverified.getAsBoolean()
                         ? context.sentinel().adoptLostCounters(event).join()
                         : latest)

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * of other streams. Only comparisons wait for free memory, because they fetch rows.
  */
 final class ChunkScheduler {
-    /** Beyond this, the chunk that has to remember the most events is read again. */
-    private static final int MAX_TOUCHED_KEYS = 200_000;
+    /** The lowest value of {@link #maxTouchedKeyCount}. */
+    private static final int MIN_TOUCHED_KEY_LIMIT = 200_000;
 
     /** Every entry of a snapshot logs all ranges, so a stream with this many shares only reads that split none. */
     private static final int MAX_RANGE_COUNT = 4096;
@@ -61,7 +61,13 @@ final class ChunkScheduler {
 
     private long lastScanId;
     private long digestBytesPerDocument = 64;
-    private int changesUntilCount = MAX_TOUCHED_KEYS / 8;
+    private int changesUntilCount = MIN_TOUCHED_KEY_LIMIT / 8;
+
+    /**
+     * Beyond this, the chunk that has to remember the most events is read again. It grows with the memory, because a stream
+     * shard also remembers the keys of all other shards' events: such an event can have moved a document out of its buckets.
+     */
+    private long maxTouchedKeyCount = MIN_TOUCHED_KEY_LIMIT;
 
     ChunkScheduler(
             PendingRanges ranges,
@@ -92,6 +98,7 @@ final class ChunkScheduler {
         if (!tailReadCounts.isEmpty()) {
             tailReadCounts.retainAll(ranges.listCollections());
         }
+        maxTouchedKeyCount = Math.max(MIN_TOUCHED_KEY_LIMIT, limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
         long digestBytes = limits.scanBytes() / 2 / ranges.getChannels().size();
         int maxDocumentCount = Ints.saturatedCast(Math.max(1, digestBytes / digestBytesPerDocument));
         for (int channel : ranges.getChannels()) {
@@ -134,11 +141,11 @@ final class ChunkScheduler {
         }
         scan.observeChange(document);
         if (--changesUntilCount == 0) {
-            changesUntilCount = MAX_TOUCHED_KEYS / 8;
+            changesUntilCount = MIN_TOUCHED_KEY_LIMIT / 8;
             while (scans.values().stream()
                             .mapToInt(ChunkScan::getTouchedKeyCount)
                             .sum()
-                    > MAX_TOUCHED_KEYS) {
+                    > maxTouchedKeyCount) {
                 discardScan(Collections.max(scans.values(), Comparator.comparingInt(ChunkScan::getTouchedKeyCount)));
             }
         }

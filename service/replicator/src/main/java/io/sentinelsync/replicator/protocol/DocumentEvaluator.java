@@ -3,14 +3,15 @@ package io.sentinelsync.replicator.protocol;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Ascii;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.rules.BucketRow;
-import io.sentinelsync.rules.RulesError;
+import io.sentinelsync.rules.DocumentRejectedException;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -53,33 +54,45 @@ public final class DocumentEvaluator {
 
     private final RowRules rules;
     private final RowCompression compression;
+
+    /** The stream shard whose rows {@link #evaluateEvents} returns, or null for all rows. */
+    private final @Nullable ShardId shardId;
+
     private final Supplier<SentinelEpoch> localEpoch;
     private final Function<ParsedSentinel, SentinelEpoch> latestEpoch;
 
     /** {@code localEpoch} can be stale; {@code latestEpoch} is linearizable and is called only when that matters. */
     public DocumentEvaluator(RowRules rules, Supplier<SentinelEpoch> localEpoch, Supplier<SentinelEpoch> latestEpoch) {
-        this(rules, RowCompression.NONE, localEpoch, event -> latestEpoch.get());
+        this(rules, RowCompression.NONE, null, localEpoch, event -> latestEpoch.get());
     }
 
     private DocumentEvaluator(
             RowRules rules,
             RowCompression compression,
+            @Nullable ShardId shardId,
             Supplier<SentinelEpoch> localEpoch,
             Function<ParsedSentinel, SentinelEpoch> latestEpoch) {
         this.rules = rules;
         this.compression = compression;
+        this.shardId = shardId;
         this.localEpoch = localEpoch;
         this.latestEpoch = latestEpoch;
     }
 
     public DocumentEvaluator withCompression(RowCompression rowCompression) {
-        return new DocumentEvaluator(rules, rowCompression, localEpoch, latestEpoch);
+        return new DocumentEvaluator(rules, rowCompression, shardId, localEpoch, latestEpoch);
+    }
+
+    /** Returns an evaluator whose events have only the rows of {@code eventShardId}. {@link #evaluateDocument} still returns all. */
+    public DocumentEvaluator withShard(ShardId eventShardId) {
+        return new DocumentEvaluator(
+                rules, compression, eventShardId.getCount() == 1 ? null : eventShardId, localEpoch, latestEpoch);
     }
 
     /** Returns an evaluator that passes an event which is ahead of the latest epoch record to {@code extendEpoch}, and uses its result. */
     public DocumentEvaluator withEpochExtension(
             BiFunction<SentinelDocument, SentinelEpoch, SentinelEpoch> extendEpoch) {
-        return new DocumentEvaluator(rules, compression, localEpoch, event -> {
+        return new DocumentEvaluator(rules, compression, shardId, localEpoch, event -> {
             SentinelEpoch latest = latestEpoch.apply(event);
             return event instanceof SentinelDocument document && document.getCheckpointCounter() > latest.ceiling()
                     ? extendEpoch.apply(document, latest)
@@ -117,8 +130,11 @@ public final class DocumentEvaluator {
             return new StreamEvent.PossibleDelete(
                     change.collection(), IndexKeys.encodeDocumentKey(change.collection(), deletedKey));
         }
-        EvaluatedDocument document =
-                evaluateDocument(change.collection(), change.key(), change.document(), compression);
+        // The size limits apply to the rows of all shards, so that every shard rejects the same documents.
+        EvaluatedDocument document = shardId == null
+                ? evaluateDocument(change.collection(), change.key(), change.document(), compression)
+                : evaluateDocument(change.collection(), change.key(), change.document())
+                        .selectShard(shardId, compression);
         return change.isInsert() ? document.asInsert() : document;
     }
 
@@ -161,14 +177,16 @@ public final class DocumentEvaluator {
                     IndexRecords.encodeRows(rows),
                     contentHash,
                     false,
-                    bucketRows.get(0).hasInvalidSource());
-        } catch (ServiceException e) {
-            if (!ServiceException.hasCode(e, RulesError.DOCUMENT_REJECTED)) {
-                throw e;
-            }
+                    bucketRows.get(0).hasInvalidSource(),
+                    0);
+        } catch (DocumentRejectedException e) {
             Bytes rejection = IndexRecords.encodeRejection(Ascii.truncate(e.getMessage(), MAX_CAUSE_LENGTH, "..."));
             long contentHash = combineHashes(keyHash, bson.computeHash());
-            return new EvaluatedDocument(collection, indexKey, List.of(), rejection, contentHash);
+            // A spool sends a document to the shards of its buckets, and to all shards if it cannot name those.
+            String bucket = e.getBucket();
+            int partition = bucket == null ? 0 : Buckets.getPartition(bucket);
+            return new EvaluatedDocument(
+                    collection, indexKey, List.of(), rejection, contentHash, false, false, partition);
         }
     }
 
@@ -201,10 +219,11 @@ public final class DocumentEvaluator {
             previous = row;
         }
         if (loggedBytes > MAX_LOGGED_BYTES || expandedBytes > MAX_EXPANDED_BYTES) {
-            throw new ServiceException(
-                    RulesError.DOCUMENT_REJECTED,
+            throw new DocumentRejectedException(
                     "The document's rowCount=%d rows are too large: loggedBytes=%d (limit %d), bytesInAllBuckets=%d (limit %d)."
-                            .formatted(rows.size(), loggedBytes, MAX_LOGGED_BYTES, expandedBytes, MAX_EXPANDED_BYTES));
+                            .formatted(rows.size(), loggedBytes, MAX_LOGGED_BYTES, expandedBytes, MAX_EXPANDED_BYTES),
+                    bucketRows.get(0).bucket(),
+                    null);
         }
         return rows;
     }

@@ -127,11 +127,12 @@ public final class EncodedChunk {
         List<Row> documentRows = new ArrayList<>(rowCount);
         for (int index = 0; index < rowCount; index++) {
             String bucket = reader.readString();
-            Row previous = reader.readBoolean() ? documentRows.get(index - 1) : null;
+            int flags = reader.readByte();
+            Row previous = (flags & 1) != 0 ? documentRows.get(index - 1) : null;
             documentRows.add(
                     previous == null
-                            ? new Row(bucket, reader.readBytes(), reader.readBytes(), reader.readLong())
-                            : new Row(bucket, previous.rowKey(), previous.data(), previous.hash()));
+                            ? new Row(bucket, reader.readBytes(), reader.readBytes(), reader.readLong(), flags >> 1)
+                            : new Row(bucket, previous.rowKey(), previous.data(), previous.hash(), flags >> 1));
         }
         return documentRows;
     }
@@ -147,7 +148,7 @@ public final class EncodedChunk {
         Bytes previousKey = null;
         for (Row row : documentRows) {
             boolean isRepeated = row.rowKey() == previousKey;
-            writer.writeString(row.bucket()).writeBoolean(isRepeated);
+            writer.writeString(row.bucket()).writeByte(row.uncountedMask() << 1 | (isRepeated ? 1 : 0));
             if (!isRepeated) {
                 Bytes data = compression.compressRow(row.bucket(), RowKey.decodeTable(row.rowKey()), row.data());
                 writer.writeBytes(row.rowKey()).writeBytes(data).writeLong(row.hash());

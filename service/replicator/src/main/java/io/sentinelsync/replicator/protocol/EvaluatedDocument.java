@@ -1,9 +1,16 @@
 package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
+import io.sentinelsync.replicator.protocol.DocumentEvaluator.RowCompression;
+import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.stream.RowKey;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param contentHash identifies the key and the content, whatever the rules select
  * @param isInsert whether the source reported that the key did not exist
  * @param hasInvalidUtf8 whether the rules have read invalid UTF-8 for {@code rows}
+ * @param rejectionPartition for a rejected document, a partition of the stream shard that records the rejection
  */
 public record EvaluatedDocument(
         String collection,
@@ -21,11 +29,69 @@ public record EvaluatedDocument(
         @Nullable Bytes indexRecord,
         long contentHash,
         boolean isInsert,
-        boolean hasInvalidUtf8)
+        boolean hasInvalidUtf8,
+        int rejectionPartition)
         implements StreamEvent {
     public EvaluatedDocument(
             String collection, Bytes indexKey, List<Row> rows, @Nullable Bytes indexRecord, long contentHash) {
-        this(collection, indexKey, rows, indexRecord, contentHash, false, false);
+        this(collection, indexKey, rows, indexRecord, contentHash, false, false, 0);
+    }
+
+    /**
+     * Returns the part of a whole document that belongs to {@code shardId} (S1). Without such a part, the result equals a deletion,
+     * as which a spool reports the same write. So a document that moves to another shard's bucket loses its rows here.
+     */
+    public EvaluatedDocument selectShard(ShardId shardId) {
+        return selectShard(shardId, RowCompression.NONE);
+    }
+
+    EvaluatedDocument selectShard(ShardId shardId, RowCompression compression) {
+        if (shardId.getCount() == 1
+                || indexRecord == null
+                || (rows.isEmpty() && shardId.ownsPartition(rejectionPartition))) {
+            return this;
+        }
+        List<Row> ownRows = selectRows(shardId, compression);
+        boolean hasRows = !ownRows.isEmpty();
+        return new EvaluatedDocument(
+                collection,
+                indexKey,
+                ownRows,
+                hasRows ? IndexRecords.encodeRows(ownRows) : null,
+                hasRows ? contentHash : indexKey.computeHash(),
+                isInsert,
+                hasRows && hasInvalidUtf8,
+                0);
+    }
+
+    /** All buckets of one row share its key instance, so that the row is compressed and logged once. */
+    @SuppressWarnings("ReferenceEquality")
+    private List<Row> selectRows(ShardId shardId, RowCompression compression) {
+        List<Row> ownRows = new ArrayList<>(1);
+        Row previous = null;
+        // The shard of a table's first row counts the document for that table.
+        Set<OutputTable> countedTables = new HashSet<>();
+        for (Row row : rows) {
+            int uncountedMask = rows.size() == 1 ? 0 : addCountedTables(row, countedTables);
+            if (shardId.ownsBucket(row.bucket())) {
+                Bytes data = previous != null && previous.rowKey() == row.rowKey()
+                        ? previous.data()
+                        : compression.compressRow(row.bucket(), RowKey.decodeTable(row.rowKey()), row.data());
+                previous = new Row(row.bucket(), row.rowKey(), data, row.hash(), uncountedMask);
+                ownRows.add(previous);
+            }
+        }
+        return ownRows;
+    }
+
+    /** Adds the tables of {@code row} to {@code countedTables}, and returns the mask of those that it already had. */
+    private static int addCountedTables(Row row, Set<OutputTable> countedTables) {
+        List<OutputTable> tables = Row.listCountedTables(row.bucket(), row.rowKey());
+        int mask = 0;
+        for (int index = 0; index < tables.size(); index++) {
+            mask |= countedTables.add(tables.get(index)) ? 0 : 1 << index;
+        }
+        return mask;
     }
 
     /**
@@ -37,6 +103,7 @@ public record EvaluatedDocument(
     }
 
     EvaluatedDocument asInsert() {
-        return new EvaluatedDocument(collection, indexKey, rows, indexRecord, contentHash, true, hasInvalidUtf8);
+        return new EvaluatedDocument(
+                collection, indexKey, rows, indexRecord, contentHash, true, hasInvalidUtf8, rejectionPartition);
     }
 }
