@@ -29,7 +29,11 @@ groups:
     labels: {severity: critical}
     annotations: {summary: A stream publishes no checkpoints}
   - alert: StreamWithoutLeader
-    expr: max by (stream) (sentinelsync_server_condition{code="STREAM_WITHOUT_LEADER"}) > 0 unless on (stream) sentinelsync_replicator_stalled
+    # Only a leader exports its shard's series, so a stream that has the series of every shard has all its leaders.
+    expr: >-
+      max by (stream) (sentinelsync_server_condition{code="STREAM_WITHOUT_LEADER"}) > 0
+      unless on (stream) (sentinelsync_replicator_stalled unless on (stream) (
+        count by (stream) (count by (stream, shard) (sentinelsync_replicator_stalled)) < max by (stream) (sentinelsync_replicator_shards)))
     for: 15s
     labels: {severity: critical}
     annotations: {summary: A stream has no leader}
@@ -37,9 +41,10 @@ groups:
     # Only the leader exports the counter, so it is compared across nodes and across the time without a leader.
     expr: >-
       max by (rule_set, stream) (sentinelsync_replicator_resnapshotting) > 0
-      or max by (rule_set, stream) (max_over_time(sentinelsync_replicator_resnapshots_total[5m])) > (
-        max by (rule_set, stream) (max_over_time(sentinelsync_replicator_resnapshots_total[1d] offset 5m))
-        or min by (rule_set, stream) (min_over_time(sentinelsync_replicator_resnapshots_total[5m])))
+      or max by (rule_set, stream) (
+        max by (rule_set, stream, shard) (max_over_time(sentinelsync_replicator_resnapshots_total[5m])) > (
+          max by (rule_set, stream, shard) (max_over_time(sentinelsync_replicator_resnapshots_total[1d] offset 5m))
+          or min by (rule_set, stream, shard) (min_over_time(sentinelsync_replicator_resnapshots_total[5m]))))
     for: 0s
     labels: {severity: critical}
     annotations: {summary: A stream lost its position and scans the source again}

@@ -26,6 +26,34 @@ tests:
     values: _ 1+0x5
   alert_rule_test:
   - {alertname: StreamResnapshotting, eval_time: 2m, exp_alerts: *firing}
+- name: a re-snapshot of the shard that has had fewer
+  interval: 1m
+  input_series:
+  - series: sentinelsync_replicator_resnapshots_total{rule_set="north", stream="s", shard="0"}
+    values: 3+0x20
+  - series: sentinelsync_replicator_resnapshots_total{rule_set="north", stream="s", shard="1"}
+    values: 0+0x9 1+0x10
+  alert_rule_test:
+  - {alertname: StreamResnapshotting, eval_time: 2m}
+  - {alertname: StreamResnapshotting, eval_time: 11m, exp_alerts: *firing}
+- name: one of two shards loses its leader
+  interval: 1m
+  input_series:
+  - series: sentinelsync_server_condition{code="STREAM_WITHOUT_LEADER", stream="s"}
+    values: 1+0x10
+  - series: sentinelsync_replicator_shards{stream="s", shard="0"}
+    values: 2+0x10
+  - series: sentinelsync_replicator_stalled{stream="s", shard="0"}
+    values: 0+0x10
+  - series: sentinelsync_replicator_stalled{stream="s", shard="1"}
+    values: 0+0x4 stale
+  alert_rule_test:
+  - {alertname: StreamWithoutLeader, eval_time: 3m}
+  - alertname: StreamWithoutLeader
+    eval_time: 8m
+    exp_alerts:
+    - exp_labels: {severity: critical, stream: s}
+      exp_annotations: {summary: A stream has no leader}
 - name: a new leader without a re-snapshot
   interval: 1m
   input_series:

@@ -12,7 +12,7 @@ const STREAM_COLUMNS = {
   State: (stream) => createBadge(stream.state),
   Lag: (stream) => formatNumber(stream.lagMillis, ' ms'),
   Stream: (stream) => stream.id,
-  Leader: defineNameColumn((stream) => stream.leader ?? NO_VALUE),
+  Leader: defineNameColumn(describeLeaders),
   Users: (stream) => `${stream.percent}%`,
   Clients: (stream) => formatNumber(stream.connectionCount),
   Reads: ({ leader, readsSpools }) => (leader ? (readsSpools ? 'spools' : 'source') : NO_VALUE),
@@ -77,6 +77,13 @@ function describeStream({ snapshot, migration, percent, reason }) {
     : migration.description;
   const bar = createElement('progress', [], { value: snapshot?.fraction ?? percent / 100 });
   return createElement('span', [bar, `${activity}. ${reason} ${migration?.nextStep ?? ''}`]);
+}
+
+/** @param {ApiObject} stream */
+function describeLeaders({ leader, shards, slowestShard }) {
+  if (!shards || shards.length < 2) return leader ?? NO_VALUE;
+  const leaders = shards.map((/** @type {ApiObject} */ shard) => shard.leader ?? NO_VALUE);
+  return `${leaders.join(', ')} (slowest: shard ${slowestShard})`;
 }
 
 /** @param {ApiObject} condition */

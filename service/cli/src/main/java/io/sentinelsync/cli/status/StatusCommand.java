@@ -13,6 +13,7 @@ import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.ClusterStatus.SpoolView;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.control.status.NodeReport;
+import io.sentinelsync.control.status.ShardView;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
 import io.sentinelsync.ingest.protocol.SpoolStatus.Backlog;
 import io.sentinelsync.replicator.StreamStatus;
@@ -146,6 +147,7 @@ public final class StatusCommand implements Callable<Integer> {
                     formatProgress(stream));
         }
         System.out.println(table);
+        streams.stream().filter(stream -> stream.shards().size() > 1).forEach(StatusCommand::printShards);
         for (StreamView stream : streams) {
             if (stream.migration() != null && stream.migration().nextStep() != null) {
                 System.out.printf(
@@ -153,6 +155,24 @@ public final class StatusCommand implements Callable<Integer> {
                         stream.ruleSet(), stream.migration().nextStep());
             }
         }
+    }
+
+    private static void printShards(StreamView stream) {
+        System.out.printf(
+                "Stream %s has %d shards. Its row shows the slowest, shard %d.%n",
+                stream.status().id(), stream.shards().size(), stream.slowestShard());
+        var table = new TextTable("SHARD", "ID", "STATE", "LEADER", "CHECKPOINT", "LAG", "RESNAPSHOTS");
+        for (ShardView shard : stream.shards()) {
+            table.addRow(
+                    shard.id().getIndex(),
+                    shard.id(),
+                    shard.state(),
+                    shard.leader(),
+                    shard.checkpointId(),
+                    formatMillis(shard.lagMillis()),
+                    shard.resnapshotCount());
+        }
+        System.out.println(table);
     }
 
     private static void printNodes(List<NodeView> nodes) {

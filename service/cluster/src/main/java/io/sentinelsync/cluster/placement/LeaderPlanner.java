@@ -1,5 +1,7 @@
 package io.sentinelsync.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import java.util.Collections;
@@ -7,13 +9,18 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads preferred leaders evenly over the nodes and then over the zones, moving as few as possible. No I/O. */
+/**
+ * Spreads preferred leaders evenly over the nodes and then over the zones, moving as few as possible. The leaders of one
+ * stream's shards are spread first, because they have their peaks at the same time. No I/O.
+ */
 final class LeaderPlanner {
     /** A reader counts as this many leaders, so its node leads a stream only if the other candidates lead two each. */
     private static final int READER_LOAD = 2;
@@ -40,20 +47,43 @@ final class LeaderPlanner {
     Map<ShardId, NodeId> planLeaders() {
         candidates.forEach((shardId, nodes) -> {
             if (!leaders.containsKey(shardId)) {
-                leaders.put(
-                        shardId,
-                        Collections.min(
-                                nodes, Comparator.comparing(this::computeLoad).thenComparing(this::countZoneStreams)));
+                leaders.put(shardId, Collections.min(nodes, createPreference(shardId)));
             }
         });
         boolean moved;
         do {
             moved = false;
+            for (ShardId shardId : candidates.keySet()) {
+                moved |= separateFromSiblings(shardId);
+            }
             for (NodeId node : new TreeSet<>(leaders.values())) {
                 moved |= moveStreamAway(node, node, new HashSet<>(Set.of(node)));
             }
         } while (moved);
         return leaders;
+    }
+
+    private Comparator<NodeId> createPreference(ShardId shardId) {
+        return Comparator.comparing((NodeId node) -> countLedShards(shardId, node))
+                .thenComparing(this::computeLoad)
+                .thenComparing(this::countZoneStreams);
+    }
+
+    /** Moves {@code shardId} to a candidate that leads at least two shards of its stream fewer than its leader does. */
+    private boolean separateFromSiblings(ShardId shardId) {
+        long ledCount = countLedShards(shardId, requireNonNull(leaders.get(shardId)));
+        Optional<NodeId> target = requireNonNull(candidates.get(shardId)).stream()
+                .filter(node -> ledCount - countLedShards(shardId, node) >= 2)
+                .min(createPreference(shardId));
+        target.ifPresent(node -> leaders.put(shardId, node));
+        return target.isPresent();
+    }
+
+    /** Counts the shards of the stream of {@code shardId} that {@code node} leads. */
+    private long countLedShards(ShardId shardId, NodeId node) {
+        return IntStream.range(0, shardId.getCount())
+                .filter(index -> node.equals(leaders.get(ShardId.of(shardId.getStreamId(), index, shardId.getCount()))))
+                .count();
     }
 
     /** Moves one stream off {@code node}, along a chain of moves from {@code origin} that improves the balance. */
@@ -62,7 +92,10 @@ final class LeaderPlanner {
                 new TreeMap<>(Comparator.comparing(this::computeLoad).thenComparing(Comparator.naturalOrder()));
         candidates.forEach((shardId, nodes) -> {
             if (node.equals(leaders.get(shardId))) {
-                nodes.stream().filter(visited::add).forEach(target -> moves.put(target, shardId));
+                nodes.stream()
+                        .filter(target -> countLedShards(shardId, target) < countLedShards(shardId, node))
+                        .filter(visited::add)
+                        .forEach(target -> moves.put(target, shardId));
             }
         });
         for (Map.Entry<NodeId, ShardId> move : moves.entrySet()) {

@@ -17,6 +17,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,31 @@ class PlacementPlannerTest {
         assertBalanced(nodeCount);
         assertThat(metadata.get(MetadataPlacement.KEY).orElseThrow().members()).hasSize(Math.min(5, nodeCount));
         assertThat(movedMemberCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 16})
+    void spreadsTheLeadersOfEachStreamsShards(int nodeCount) {
+        createCluster(3, 1);
+        for (int shardCount : List.of(2, 4, 8)) {
+            var stream =
+                    new StreamRecord(new StreamId(100 + shardCount), "rules", 1, "", false).withShardCount(shardCount);
+            applyUpdate(changes -> changes.put(StreamRecord.TABLE.getKey(stream.id()), stream));
+            runUntilSettled();
+        }
+        IntStream.range(3, nodeCount).forEach(index -> addNode(index, "a", EnumSet.allOf(Role.class)));
+        runUntilSettled();
+        for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
+            List<NodeId> leaders = stream.listShards().stream()
+                    .map(shardId -> metadata.get(StreamPlacement.TABLE.getKey(shardId))
+                            .orElseThrow()
+                            .preferredLeader())
+                    .toList();
+            assertThat(leaders)
+                    .as("leaders of shardCount=%d", stream.shardCount())
+                    .allMatch(leader -> Collections.frequency(leaders, leader)
+                            <= (stream.shardCount() + nodeCount - 1) / nodeCount);
+        }
     }
 
     @Test

@@ -10,12 +10,14 @@ import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a deployment changes nothing, changes the active stream in place, or migrates. Methods block. */
 final class DeploymentMethods {
@@ -36,11 +38,7 @@ final class DeploymentMethods {
         RuleSetState state = RuleSetState.findIn(metadata, name).orElse(null);
         if (state == null) {
             int shardCount = ShardCounts.selectCount(metadata, null, request.shardCount(), rules);
-            return new DeploymentPlan(
-                    Method.FIRST_SNAPSHOT,
-                    "The rule set is new." + describeShards(shardCount),
-                    planner.estimateNewStream(null, text),
-                    null);
+            return planNewStream(Method.FIRST_SNAPSHOT, "The rule set is new.", null, text, shardCount);
         }
         Optional<StreamRecord> existing = findReusableStream(state, request, rules);
         if (existing.isPresent()) {
@@ -59,15 +57,26 @@ final class DeploymentMethods {
                 decideMethod(metadata, state, request, rules, true).plan();
         return plan.method() == Method.IN_PLACE
                 ? plan
-                : new DeploymentPlan(
+                : planNewStream(
                         plan.method(),
-                        plan.reason() + describeShards(shardCount) + " Clients download all their buckets again.",
-                        planner.estimateNewStream(state.active(), text),
-                        null);
+                        plan.reason() + " Clients download all their buckets again.",
+                        state.active(),
+                        text,
+                        shardCount);
     }
 
-    private static String describeShards(int shardCount) {
-        return shardCount == 1 ? "" : " The new stream has %d shards.".formatted(shardCount);
+    private DeploymentPlan planNewStream(
+            Method method, String reason, @Nullable StreamRecord active, String rulesText, int shardCount) {
+        DeploymentPlan.Estimate estimate = planner.estimateNewStream(active, rulesText);
+        String advice = estimate == null || !Boolean.getBoolean(ShardId.TEST_PROPERTY)
+                ? ""
+                : ShardCounts.formatAdvice(
+                        shardCount, estimate.scanBytes(), active == null ? 0 : planner.measureWriteRate(active));
+        return new DeploymentPlan(
+                method,
+                reason + (shardCount == 1 ? "" : " The new stream has %d shards.".formatted(shardCount)) + advice,
+                estimate,
+                null);
     }
 
     Decision decideMethod(

@@ -19,4 +19,7 @@ public interface DeploymentPlanner {
 
     /** Estimates a new stream for {@code rulesText}. Returns null if the source cannot be read. */
     DeploymentPlan.@Nullable Estimate estimateNewStream(@Nullable StreamRecord active, String rulesText);
+
+    /** Returns the changes per second that {@code active} applies now, or 0 if that is unknown. */
+    double measureWriteRate(StreamRecord active);
 }

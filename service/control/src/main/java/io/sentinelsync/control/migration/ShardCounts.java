@@ -6,6 +6,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.ShardSizing;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,18 @@ final class ShardCounts {
                                     count));
         });
         return count;
+    }
+
+    /** Returns a sentence for the plan, after a space, if {@code count} is below the recommendation. Otherwise it is empty. */
+    static String formatAdvice(int count, long sourceBytes, double writesPerSecond) {
+        int recommendedCount = ShardSizing.recommendCount(sourceBytes, writesPerSecond);
+        return recommendedCount <= count
+                ? ""
+                : " For %,d GB%s, --shards %d is recommended; a later change makes every client download again."
+                        .formatted(
+                                Math.round(sourceBytes / 1e9),
+                                writesPerSecond == 0 ? "" : " and %,d writes/s".formatted(Math.round(writesPerSecond)),
+                                recommendedCount);
     }
 
     /** Throws if a node of the cluster can be unable to run a stream with {@code count} shards. */

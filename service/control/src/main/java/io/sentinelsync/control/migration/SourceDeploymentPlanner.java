@@ -56,6 +56,9 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
+    /** Spans several log entries of a busy stream. */
+    private static final Duration RATE_SAMPLE_DURATION = Duration.ofMillis(500);
+
     /** The size of a collection, extrapolated from its first documents. */
     private record CollectionSize(long documentCount, long sourceBytes, long clientBytes) {}
 
@@ -119,6 +122,22 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         } catch (ServiceException e) {
             return null;
         }
+    }
+
+    @Override
+    public double measureWriteRate(StreamRecord active) {
+        var replicator = new ReplicatorClient(cluster);
+        StreamStatus first = replicator.getStatuses(active).join().mergeStatuses();
+        // A stream that is catching up applies changes faster than the source writes them.
+        if (first.state() != StreamState.STREAMING || first.lagMillis() > StreamStatus.MAX_HEALTHY_LAG_MILLIS) {
+            return 0;
+        }
+        long startNanos = System.nanoTime();
+        Uninterruptibles.sleepUninterruptibly(RATE_SAMPLE_DURATION);
+        StreamStatus second = replicator.getStatuses(active).join().mergeStatuses();
+        return Math.max(0, second.counters().changeCount() - first.counters().changeCount())
+                * 1e9
+                / (double) (System.nanoTime() - startNanos);
     }
 
     private Decision planChangeOnce(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {

@@ -1,10 +1,13 @@
 package io.sentinelsync.control.verify;
 
 import com.google.common.base.Stopwatch;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
@@ -37,16 +40,17 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares stored rows with the source while both change. Blocking and interruptible.
  *
- * <p>The source has no snapshot reads, so this class follows the stream's log from before the first read to after the
+ * <p>The source has no snapshot reads, so this class follows the log of each shard from before the first read to after the
  * last, and excludes every row that has an operation in between. Any other row had one value throughout, and a
  * difference in it is real.
  */
-final class SourceComparison implements PartitionListener, AutoCloseable {
+final class SourceComparison implements AutoCloseable {
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
     private static final long POLL_MILLIS = 50;
 
@@ -57,31 +61,39 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     private final RowMatcher matcher;
     private final ExecutorService feedExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify-feed"));
-    private final PartitionFeed feed;
-    private final RulesRevisions initialRevisions;
-    private volatile StreamHead followedHead;
+    private final List<ShardFollower> followers;
     private volatile @Nullable ServiceException feedFailure;
 
-    SourceComparison(Source source, Feeds feeds, StreamId streamId, SyncRules rules, RowMatcher matcher) {
+    SourceComparison(Source source, Feeds feeds, StreamRecord stream, SyncRules rules, RowMatcher matcher) {
         this.source = source;
-        this.streamId = streamId;
+        this.streamId = stream.id();
         this.rules = rules;
         this.matcher = matcher;
         Supplier<SentinelEpoch> unusedEpoch = () -> {
             throw new IllegalStateException("Only change events need the sentinel epoch");
         };
         evaluator = new DocumentEvaluator(rules::evaluateDocument, unusedEpoch, unusedEpoch);
-        followedHead = feeds.readLatestHead(streamId.getOnlyShard()).join();
-        initialRevisions = followedHead.rules();
-        if (followedHead.state() != StreamState.STREAMING) {
+        List<StreamHead> heads = Futures.collectAll(stream.listShards().stream().map(feeds::readLatestHead))
+                .join();
+        heads.forEach(head -> checkComparable(head, stream.getLatestRules().revision()));
+        followers = stream.listShards().stream()
+                .map(shardId -> new ShardFollower(feeds, shardId, heads.get(shardId.getIndex())))
+                .toList();
+    }
+
+    private void checkComparable(StreamHead head, int revision) {
+        if (head.state() != StreamState.STREAMING) {
             throw new ServiceException(
                     VerificationError.VERIFICATION_NOT_POSSIBLE,
                     "streamId=%s is %s, so its rows are known to be stale. Remedy: wait until it is streaming, or compare only the replicas."
-                            .formatted(streamId, followedHead.state()));
+                            .formatted(streamId, head.state()));
         }
-        var partitions = new BitSet();
-        partitions.set(0, Buckets.PARTITION_COUNT);
-        feed = feeds.subscribePartitions(streamId.getOnlyShard(), partitions, followedHead.position(), this);
+        if (head.rules().published() != revision) {
+            throw new ServiceException(
+                    VerificationError.VERIFICATION_NOT_POSSIBLE,
+                    "The rules of streamId=%s are changing in place. Remedy: wait until that has ended."
+                            .formatted(streamId));
+        }
     }
 
     /**
@@ -118,7 +130,8 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     long compareRows(Consumer<String> onDifference) throws InterruptedException {
         awaitFreshCheckpoint();
         // A new document that only the earlier rules select has no operation.
-        if (!followedHead.rules().equals(initialRevisions)) {
+        if (followers.stream()
+                .anyMatch(follower -> !follower.followedHead.rules().equals(follower.initialRevisions))) {
             throw new ServiceException(
                     VerificationError.VERIFICATION_NOT_POSSIBLE,
                     "The rules of streamId=%s were changed in place during the verification. Remedy: repeat it."
@@ -128,45 +141,34 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<?> onBatch(FeedEntry merged) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    checkFeed();
-                    try {
-                        merged.operations()
-                                .forEach(operation -> matcher.addChangedRow(operation.bucket(), operation.rowKey()));
-                        followedHead = merged.head();
-                    } catch (ServiceException e) {
-                        onFailure(e);
-                    }
-                },
-                feedExecutor);
-    }
-
-    @Override
-    public void onFailure(ServiceException failure) {
-        feedFailure = failure;
-    }
-
-    @Override
     public void close() {
-        feed.close();
+        followers.forEach(follower -> follower.feed.close());
         feedExecutor.shutdown();
     }
 
-    /** Follows the log to a checkpoint that covers every source write and every logged operation from before the call. */
+    /**
+     * Follows each log to a checkpoint that covers every source write and every logged operation from before the call.
+     * Returns the highest of those checkpoints.
+     */
     private long awaitFreshCheckpoint() throws InterruptedException {
         long sentinelId = pollUntil("an intact sentinel", () -> parseCheckpointId(source.readSentinel()), id -> id > 0);
         // The next bump can have been in flight before the read.
         long minCheckpointId = sentinelId + CheckpointIds.fromCounter(2);
-        long reachedId = awaitCheckpoint(minCheckpointId);
-        // A higher ID can still be that first bump, if it has passed a fence.
-        return reachedId == minCheckpointId ? reachedId : awaitCheckpoint(reachedId + 1);
+        long highestId = 0;
+        for (ShardFollower follower : followers) {
+            long reachedId = awaitCheckpoint(follower, minCheckpointId);
+            // A higher ID can still be that first bump, if it has passed a fence.
+            highestId = Math.max(
+                    highestId, reachedId == minCheckpointId ? reachedId : awaitCheckpoint(follower, reachedId + 1));
+        }
+        return highestId;
     }
 
-    private long awaitCheckpoint(long minCheckpointId) throws InterruptedException {
+    private long awaitCheckpoint(ShardFollower follower, long minCheckpointId) throws InterruptedException {
         return pollUntil(
-                "checkpointId=" + minCheckpointId, () -> followedHead.checkpointId(), id -> id >= minCheckpointId);
+                "checkpointId=" + minCheckpointId,
+                () -> follower.followedHead.checkpointId(),
+                id -> id >= minCheckpointId);
     }
 
     private void addExpectedRows(String collection, List<Chunk.ScannedDocument> documents) {
@@ -216,5 +218,44 @@ final class SourceComparison implements PartitionListener, AutoCloseable {
                 VerificationError.VERIFICATION_NOT_POSSIBLE,
                 "The verification of streamId=%s timed out after %d s waiting for %s.%s"
                         .formatted(streamId, WAIT_TIMEOUT.toSeconds(), description, lastFailure));
+    }
+
+    /** Passes the changed rows of one shard to the matcher. */
+    private final class ShardFollower implements PartitionListener {
+        final RulesRevisions initialRevisions;
+        final PartitionFeed feed;
+        volatile StreamHead followedHead;
+
+        ShardFollower(Feeds feeds, ShardId shardId, StreamHead head) {
+            initialRevisions = head.rules();
+            followedHead = head;
+            var partitions = new BitSet();
+            IntStream.range(0, Buckets.PARTITION_COUNT)
+                    .filter(shardId::ownsPartition)
+                    .forEach(partitions::set);
+            feed = feeds.subscribePartitions(shardId, partitions, head.position(), this);
+        }
+
+        @Override
+        public CompletableFuture<?> onBatch(FeedEntry merged) {
+            return CompletableFuture.runAsync(
+                    () -> {
+                        checkFeed();
+                        try {
+                            merged.operations()
+                                    .forEach(
+                                            operation -> matcher.addChangedRow(operation.bucket(), operation.rowKey()));
+                            followedHead = merged.head();
+                        } catch (ServiceException e) {
+                            onFailure(e);
+                        }
+                    },
+                    feedExecutor);
+        }
+
+        @Override
+        public void onFailure(ServiceException failure) {
+            feedFailure = failure;
+        }
     }
 }

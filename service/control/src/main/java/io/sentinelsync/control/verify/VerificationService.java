@@ -9,7 +9,6 @@ import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.rules.SyncRules;
@@ -97,7 +96,7 @@ public final class VerificationService implements AutoCloseable {
     private void runVerification(StreamRecord stream, boolean replicasOnly, Findings findings) {
         try {
             if (replicasOnly) {
-                compareReplicas(stream.id(), findings, row -> {});
+                compareReplicas(stream, findings, row -> {});
             } else {
                 compareWithSource(stream, findings);
             }
@@ -121,27 +120,19 @@ public final class VerificationService implements AutoCloseable {
     private void compareWithSource(StreamRecord stream, Findings findings) throws InterruptedException {
         SyncRules rules = stream.compileRules(stream.getLatestRules(), database);
         try (var matcher = new RowMatcher(resources, scratchDirectory);
-                var comparison = new SourceComparison(source, feeds, stream.id(), rules, matcher)) {
-            // The comparison itself detects a change that starts later.
-            if (feeds.readLatestHead(stream.getOnlyShard()).join().rules().published()
-                    != stream.getLatestRules().revision()) {
-                throw new ServiceException(
-                        VerificationError.VERIFICATION_NOT_POSSIBLE,
-                        "The rules of streamId=%s are changing in place. Remedy: wait until that has ended."
-                                .formatted(stream.id()));
-            }
+                var comparison = new SourceComparison(source, feeds, stream, rules, matcher)) {
             comparison.scanSource(findings::addSourceDocuments);
             compareReplicas(
-                    stream.id(),
+                    stream,
                     findings,
                     row -> matcher.addStoredRow(row.bucket(), row.key().encode(), row.dataHash()));
             findings.addChangedRows(comparison.compareRows(findings::addDifference));
         }
     }
 
-    private void compareReplicas(StreamId streamId, Findings findings, Consumer<RowPage.Row> rowConsumer)
+    private void compareReplicas(StreamRecord stream, Findings findings, Consumer<RowPage.Row> rowConsumer)
             throws InterruptedException {
-        var verifier = new ReplicaVerifier(cluster, feeds, streamId.getOnlyShard(), new ReplicaVerifier.Listener() {
+        var listener = new ReplicaVerifier.Listener() {
             @Override
             public void onRows(List<RowPage.Row> rows) {
                 rows.forEach(rowConsumer);
@@ -157,9 +148,9 @@ public final class VerificationService implements AutoCloseable {
             public void onUnverifiedCopy(NodeId nodeId, int partition) {
                 findings.addUnverifiedCopy(nodeId);
             }
-        });
+        };
         for (int partition = 0; partition < Buckets.PARTITION_COUNT; partition++) {
-            verifier.verifyPartition(partition);
+            new ReplicaVerifier(cluster, feeds, stream.getShard(partition), listener).verifyPartition(partition);
         }
     }
 }

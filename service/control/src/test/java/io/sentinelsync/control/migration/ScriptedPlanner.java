@@ -27,6 +27,11 @@ final class ScriptedPlanner implements DeploymentPlanner {
     }
 
     @Override
+    public double measureWriteRate(StreamRecord active) {
+        return 0;
+    }
+
+    @Override
     public DeploymentPlan.Estimate estimateNewStream(StreamRecord active, String rulesText) {
         return null;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SourceComparisonTest {
+    private static final StreamRecord STREAM = new StreamRecord(new StreamId(1), "rules", 1, "", false);
     private static final SyncRules RULES = RulesCompiler.compileRules("""
             config:
               edition: 3
@@ -64,7 +66,7 @@ class SourceComparisonTest {
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
                 var matcher = new RowMatcher(resources, directory.resolve("matcher"));
-                var comparison = new SourceComparison(createSource(), createFeeds(), new StreamId(1), RULES, matcher)) {
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
             comparison.scanSource(documentCount -> {});
             createPuts("equal=1", "stale=1", "surplus=1", "racing=1")
                     .forEach(put -> matcher.addStoredRow(
@@ -94,7 +96,7 @@ class SourceComparisonTest {
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
                 var matcher = new RowMatcher(resources, directory.resolve("matcher"));
-                var comparison = new SourceComparison(createSource(), createFeeds(), new StreamId(1), RULES, matcher)) {
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
             comparison.scanSource(documentCount -> revisions = new RulesRevisions(1, 1));
 
             assertThatThrownBy(() -> comparison.compareRows(differences::add)).hasMessageContaining("changed in place");

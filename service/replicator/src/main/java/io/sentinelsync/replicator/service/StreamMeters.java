@@ -43,6 +43,7 @@ final class StreamMeters implements AutoCloseable {
                 ruleSet,
                 "shard",
                 Integer.toString(shardId.getIndex()));
+        addGauge("shards", shardId::getCount);
         addCounter("changes", () -> state.get().progress().changeCount());
         addCounter("operations", () -> state.get().progress().operationCount());
         addCounter("resnapshots", () -> state.get().progress().resnapshotCount());

@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import com.google.common.base.Suppliers;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardSizing;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
@@ -28,9 +30,15 @@ final class RetentionChecker {
     private static final String OPLOG_DATABASE = "local";
     private static final String OUTAGE_CONSEQUENCE = "A longer outage of all three spools causes a re-snapshot.";
 
+    private record WriteRate(double byteCount, double writeCount) {
+        WriteRate addRate(WriteRate other) {
+            return new WriteRate(byteCount + other.byteCount, writeCount + other.writeCount);
+        }
+    }
+
     private final PinnedSession session;
     private final SourceDialect dialect;
-    private final Supplier<Map<String, Double>> writeRates = Suppliers.memoize(this::measureWriteRates);
+    private final Supplier<Map<String, WriteRate>> writeRates = Suppliers.memoize(this::measureWriteRates);
 
     RetentionChecker(PinnedSession session, SourceDialect dialect) {
         this.session = session;
@@ -44,9 +52,29 @@ final class RetentionChecker {
         if (dialect == SourceDialect.MONGODB) {
             findings.add(runCheck("post-image-expiry", this::checkPostImageExpiry));
         }
-        spoolBytes.ifPresent(byteCount -> findings.add(
-                runCheck("spool", () -> evaluateSpool((double) byteCount, sumWriteRates(filter::matchesCollection)))));
+        spoolBytes.ifPresent(byteCount -> findings.add(runCheck(
+                "spool",
+                () -> evaluateSpool(
+                        (double) byteCount,
+                        sumWriteRates(filter::matchesCollection).byteCount()))));
         return findings;
+    }
+
+    /** Recommends a number of stream shards for the collections of {@code filter}, from the same sample of writes. */
+    Finding checkShardCount(CollectionFilter filter, LongSupplier sourceBytes) {
+        return runCheck("stream-shards", () -> {
+            long byteCount = sourceBytes.getAsLong();
+            double writesPerSecond = sumWriteRates(filter::matchesCollection).writeCount();
+            return new Finding(
+                    "stream-shards",
+                    Severity.OK,
+                    "For about %,d GB and the present %,d writes/s, deploy with --shards %d. Choose by the peak that you expect, because a later change makes every client download again."
+                            .formatted(
+                                    Math.round(byteCount / 1e9),
+                                    Math.round(writesPerSecond),
+                                    ShardSizing.recommendCount(byteCount, writesPerSecond)),
+                    "");
+        });
     }
 
     static Finding evaluateRetention(double logBytes, double bytesPerSecond, String remedy) {
@@ -100,7 +128,7 @@ final class RetentionChecker {
             case DOCUMENTDB ->
                 evaluateRetention(
                         DOCUMENTDB_LOG_BYTES,
-                        sumWriteRates(collection -> true),
+                        sumWriteRates(collection -> true).byteCount(),
                         "run replicators in three zones, so that a spool keeps reading when one zone fails.");
         };
     }
@@ -142,15 +170,15 @@ final class RetentionChecker {
                 RawBson.wrapDocument(entry).getTimestamp("ts").getTime());
     }
 
-    private double sumWriteRates(Predicate<String> collectionFilter) {
+    private WriteRate sumWriteRates(Predicate<String> collectionFilter) {
         return writeRates.get().entrySet().stream()
                 .filter(entry -> collectionFilter.test(entry.getKey()))
-                .mapToDouble(Map.Entry::getValue)
-                .sum();
+                .map(Map.Entry::getValue)
+                .reduce(new WriteRate(0, 0), WriteRate::addRate);
     }
 
-    /** Returns the bytes of written documents per second for each collection, sampled from the change stream. */
-    private Map<String, Double> measureWriteRates() {
+    /** Returns the written documents and their bytes per second for each collection, sampled from the change stream. */
+    private Map<String, WriteRate> measureWriteRates() {
         BsonDocument aggregate = ChangeStreamCommands.createAggregate(
                 dialect,
                 session.getDatabase(),
@@ -164,7 +192,7 @@ final class RetentionChecker {
                 .asDocument()
                 .getDocument("$changeStream")
                 .put("fullDocument", new BsonString("updateLookup"));
-        Map<String, Double> rates = new HashMap<>();
+        Map<String, WriteRate> rates = new HashMap<>();
         try (var cursor = new CommandCursor(session, session.getDatabase(), aggregate)) {
             long startNanos = System.nanoTime();
             while (System.nanoTime() - startNanos < SAMPLE_NANOS && !cursor.isExhausted()) {
@@ -173,13 +201,14 @@ final class RetentionChecker {
                     if (event.get("fullDocument") instanceof BsonDocument document) {
                         rates.merge(
                                 event.getDocument("ns").getString("coll").getValue(),
-                                (double) RawBson.encodeDocument(document).length(),
-                                Double::sum);
+                                new WriteRate(RawBson.encodeDocument(document).length(), 1),
+                                WriteRate::addRate);
                     }
                 }
             }
             double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-            rates.replaceAll((collection, byteCount) -> byteCount / elapsedSeconds);
+            rates.replaceAll((collection, total) ->
+                    new WriteRate(total.byteCount() / elapsedSeconds, total.writeCount() / elapsedSeconds));
             return rates;
         }
     }

@@ -1,6 +1,8 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
@@ -18,6 +20,7 @@ import org.bson.BsonString;
 /** Checks the requirements on the source by running the commands that replication needs. */
 final class SourceChecker {
     static final StreamId CHECK_STREAM = new StreamId(0);
+    private static final int SAMPLE_DOCUMENT_COUNT = 100;
 
     private final Source source;
     private final SourceClients clients;
@@ -40,10 +43,30 @@ final class SourceChecker {
                 List<Catalog.Entry> entries = catalog.listEntries(filter);
                 checkCollections(catalog, entries, filter);
                 checkPermissions(entries);
-                findings.addAll(new RetentionChecker(session, dialect).checkRetention(filter, spoolBytes));
+                var retention = new RetentionChecker(session, dialect);
+                findings.addAll(retention.checkRetention(filter, spoolBytes));
+                if (Boolean.getBoolean(ShardId.TEST_PROPERTY)) {
+                    findings.add(retention.checkShardCount(
+                            filter,
+                            () -> entries.stream()
+                                    .filter(Catalog.Entry::hasChangeEvents)
+                                    .mapToLong(this::estimateBytes)
+                                    .sum()));
+                }
             });
         });
         return List.copyOf(findings);
+    }
+
+    /** Extrapolates from the first documents. */
+    private long estimateBytes(Catalog.Entry entry) {
+        Chunk sample =
+                source.readChunk(CHECK_STREAM, entry.name(), KeyRange.ALL, new BsonDocument(), SAMPLE_DOCUMENT_COUNT);
+        return sample.remainingRange() == null
+                ? sample.countBytes()
+                : sample.countBytes()
+                        / Math.max(1, sample.documents().size())
+                        * source.estimateDocumentCount(entry.name());
     }
 
     private void checkTopology(SourceDialect dialect) {
