@@ -85,7 +85,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         electedAtSequence = simulation.source.getLastCommit().sequence;
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
-        scans = new ScanClient(rules.id(), process);
+        scans = new ScanClient(rules.id(), stream.id.getOnlyShard(), process);
         evaluator = rules.createEvaluator(simulation.metadata)
                 .withEpochExtension(
                         (event, latest) -> stream.isRecoveryUnverified ? simulation.adoptLostCounters(event) : latest);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
@@ -134,7 +135,9 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     }
 
     @Override
-    public CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk) {
+    public CompletableFuture<List<EncodedChunk>> evaluateChunk(
+            List<ShardId> readerIds, String collection, Chunk chunk) {
+        StreamId streamId = readerIds.get(0).getStreamId();
         StreamId ownerId = firstStreams.getOrDefault(chunk, streamId);
         return simulation.streams.stream()
                 .flatMap(stream -> stream.listRules().stream()
@@ -143,7 +146,8 @@ final class ModelWorker implements ScanWorker.ChunkSource {
                                 simulation.defect == Defect.WORKER_KEEPS_FIRST_RULES ? rules.withFirstMasks() : rules))
                 .findFirst()
                 .map(rules -> CompletableFuture.supplyAsync(
-                        () -> new EncodedChunk(collection, chunk, rules.createEvaluator(simulation.metadata)),
+                        () -> EncodedChunk.encodeShards(
+                                collection, chunk, rules.createEvaluator(simulation.metadata), readerIds),
                         process.getExecutor()))
                 .orElseGet(() ->
                         failedFuture(new ServiceException(ReplicatorError.STREAM_UNAVAILABLE, "No such stream.")));

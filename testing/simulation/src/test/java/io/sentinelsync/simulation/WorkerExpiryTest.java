@@ -35,7 +35,7 @@ class WorkerExpiryTest extends ScenarioTestBase {
                 1,
                 true,
                 ChunkRequest.Priority.BACKGROUND);
-        var response = worker.handleRequest(ScanMethods.READ_CHUNK, new ReadRequest(stream.id, request));
+        var response = worker.handleRequest(ScanMethods.READ_CHUNK, new ReadRequest(stream.id.getOnlyShard(), request));
         loop.runFor(Duration.ofSeconds(3));
         return response.getNow(Optional.empty()).isPresent();
     }

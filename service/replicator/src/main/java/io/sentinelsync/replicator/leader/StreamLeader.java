@@ -101,7 +101,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         this.stateMachine = stateMachine;
         this.executor = executor;
         router = source.createRouter();
-        scans = new ScanClient(source.getStreamRules().id(), context.scans());
+        scans = new ScanClient(source.getStreamRules().id(), shardId, context.scans());
         this.shardId = shardId;
         ruleSet = stream.ruleSet();
         tracer = new ConfirmationTracer(context, stream);

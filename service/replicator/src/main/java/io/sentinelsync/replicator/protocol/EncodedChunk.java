@@ -4,6 +4,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.log.ScanPlan;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The rows that one stream's rules yield for a chunk, in a few arrays, so that a worker that holds them costs the garbage
+ * The rows that one stream's rules yield for a chunk in one of its shards, in a few arrays, so that a worker that holds them costs the garbage
  * collector nothing. Documents are numbered in key order, and those without an index record are left out. Immutable.
  */
 public final class EncodedChunk {
@@ -38,19 +39,57 @@ public final class EncodedChunk {
     private final long sourceBytes;
     private final long heapBytes;
 
-    public EncodedChunk(String collection, Chunk chunk, DocumentEvaluator evaluator) {
+    /** Evaluates {@code chunk} once, and returns the rows of each of {@code shardIds}. All results cover the same keys. */
+    public static List<EncodedChunk> encodeShards(
+            String collection, Chunk chunk, DocumentEvaluator evaluator, List<ShardId> shardIds) {
+        List<EvaluatedDocument> evaluated = new ArrayList<>(chunk.documents().size());
+        long heapBytes = 0;
+        for (Chunk.ScannedDocument scanned : chunk.documents()) {
+            if (heapBytes >= MAX_ROW_BYTES) {
+                break;
+            }
+            EvaluatedDocument document = evaluator.evaluateDocument(collection, scanned.key(), scanned.document());
+            evaluated.add(document);
+            heapBytes += estimateHeapBytes(document.rows());
+        }
+        return shardIds.stream()
+                .map(shardId -> new EncodedChunk(chunk, evaluated, shardId, evaluator.getCompression()))
+                .toList();
+    }
+
+    /** All buckets of one row share its data instance. */
+    @SuppressWarnings("ReferenceEquality")
+    private static long estimateHeapBytes(List<Row> documentRows) {
+        long byteCount = 0;
+        Bytes previousData = null;
+        for (Row row : documentRows) {
+            byteCount += OBJECT_OVERHEAD_BYTES
+                    + row.bucket().length()
+                    + (row.data() == previousData
+                            ? 0
+                            : row.data().length() + row.rowKey().length());
+            previousData = row.data();
+        }
+        return byteCount;
+    }
+
+    /** {@code evaluated} has the first documents of {@code chunk}. */
+    private EncodedChunk(
+            Chunk chunk,
+            List<EvaluatedDocument> evaluated,
+            ShardId shardId,
+            DocumentEvaluator.RowCompression compression) {
         List<Chunk.ScannedDocument> documents = chunk.documents();
         var entryWriter = new BinaryWriter();
         var rowWriter = new BinaryWriter();
-        int[] starts = new int[documents.size() + 1];
+        int count = evaluated.size();
+        int[] starts = new int[count + 1];
         int recordCount = 0;
-        int count = 0;
         long bytes = 0;
         long overheadBytes = 0;
-        while (count < documents.size() && rowWriter.size() + overheadBytes < MAX_ROW_BYTES) {
-            Chunk.ScannedDocument scanned = documents.get(count++);
-            bytes += scanned.document().length();
-            EvaluatedDocument document = evaluator.evaluateDocument(collection, scanned.key(), scanned.document());
+        for (int index = 0; index < count; index++) {
+            bytes += documents.get(index).document().length();
+            EvaluatedDocument document = evaluated.get(index).selectShard(shardId);
             Bytes record = document.indexRecord();
             if (record != null) {
                 entryWriter.writeBytes(document.indexKey()).writeLong(record.computeHash());
@@ -72,7 +111,7 @@ public final class EncodedChunk {
                 keys,
                 null,
                 chunk.collectionIdentity());
-        compression = evaluator.getCompression();
+        this.compression = compression;
         entries = entryWriter.toBytes();
         rows = rowWriter.toBytes();
         offsets = starts;

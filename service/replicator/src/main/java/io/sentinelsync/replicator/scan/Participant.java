@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One stream on one channel of a worker. It is WAITING for a read, then READING, then HOLDING its rows until the leader has
+ * One stream shard on one channel of a worker. It is WAITING for a read, then READING, then HOLDING its rows until the leader has
  * fetched them, and then EXPECTED to send its next request.
  */
 final class Participant {
@@ -27,7 +28,9 @@ final class Participant {
         EXPECTED
     }
 
-    final StreamId streamId;
+    /** See {@link ScanMethods.ReadRequest}. */
+    final ShardId readerId;
+
     final ChunkRequest request;
     final CompletableFuture<Optional<ChunkDigest>> response = new CompletableFuture<>();
 
@@ -46,12 +49,16 @@ final class Participant {
     @Nullable
     EncodedChunk rows;
 
-    Participant(StreamId streamId, ChunkRequest request, long queuedAtNanos, long nowNanos) {
-        this.streamId = streamId;
+    Participant(ShardId readerId, ChunkRequest request, long queuedAtNanos, long nowNanos) {
+        this.readerId = readerId;
         this.request = request;
         this.queuedAtNanos = queuedAtNanos;
         phaseStartNanos = nowNanos;
         ranges = request.ranges();
+    }
+
+    StreamId getRulesId() {
+        return readerId.getStreamId();
     }
 
     void enterPhase(Phase next, long nowNanos) {

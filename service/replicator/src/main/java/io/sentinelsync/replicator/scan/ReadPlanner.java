@@ -60,9 +60,11 @@ final class ReadPlanner {
     private static boolean isWorthWaitingFor(Participant first, Participant other) {
         if (first.request.prefersTail() || other.request.prefersTail()) {
             // The start of such a read is unknown, so another stream might not accept it.
-            return first.streamId.equals(other.streamId);
+            return first.readerId.equals(other.readerId);
         }
+        // A stream publishes nothing until all its shards have ended their scans.
         return other.phase == Phase.WAITING
+                || first.getRulesId().equals(other.getRulesId())
                 || switch (first.request.priority()) {
                     case BACKGROUND -> true;
                     case URGENT -> other.request.isUrgent();

@@ -10,6 +10,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
@@ -39,7 +40,7 @@ public final class ScanClient {
     /** A worker can be alive but cut off from the source, connected to a lagging server, or unaware of a new stream. */
     private static final long AVOIDANCE_NANOS = SECONDS.toNanos(3);
 
-    private final StreamId rulesId;
+    private final ShardId readerId;
     private final ScanEnvironment environment;
 
     @GuardedBy("this")
@@ -50,8 +51,8 @@ public final class ScanClient {
     private Duration timeout = TIMEOUT_BACKOFF.initial();
 
     /** {@code rulesId} names the stream and the revision of its rules, so a worker never evaluates another revision. */
-    public ScanClient(StreamId rulesId, ScanEnvironment environment) {
-        this.rulesId = rulesId;
+    public ScanClient(StreamId rulesId, ShardId shardId, ScanEnvironment environment) {
+        readerId = ShardId.of(rulesId, shardId.getIndex(), shardId.getCount());
         this.environment = environment;
     }
 
@@ -59,7 +60,7 @@ public final class ScanClient {
         long startNanos = environment.getNanos();
         NodeId worker = request.prefersTail() ? environment.getNodeId() : selectWorker(request.getChannel());
         var method = request.prefersTail() ? ScanMethods.READ_TAIL : ScanMethods.READ_CHUNK;
-        return callWorker(worker, method, new ReadRequest(rulesId, request)).thenApply(digest -> {
+        return callWorker(worker, method, new ReadRequest(readerId, request)).thenApply(digest -> {
             if (digest.isPresent()) {
                 recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
             }
@@ -116,7 +117,7 @@ public final class ScanClient {
         return callWorker(
                 digest.worker(),
                 ScanMethods.READ_ROWS,
-                new RowsRequest(rulesId, digest.range().channel(), digest.readId(), selection, isLast));
+                new RowsRequest(readerId, digest.range().channel(), digest.readId(), selection, isLast));
     }
 
     private synchronized Duration getTimeout() {

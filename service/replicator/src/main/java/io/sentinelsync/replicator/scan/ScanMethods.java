@@ -4,7 +4,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
@@ -22,8 +22,8 @@ public final class ScanMethods {
             TrafficClass.BULK,
             new Codec<>(
                     (request, writer) -> request.chunk()
-                            .writeTo(writer.writeLong(request.streamId().value())),
-                    reader -> new ReadRequest(new StreamId(reader.readLong()), ChunkRequest.readFrom(reader))),
+                            .writeTo(writer.writeLong(request.readerId().value())),
+                    reader -> new ReadRequest(new ShardId(reader.readLong()), ChunkRequest.readFrom(reader))),
             new Codec<>(
                     (digest, writer) -> writer.writeList(digest.stream().toList(), ChunkDigest::writeTo),
                     reader -> reader.readList(ChunkDigest::readFrom).stream().findFirst()));
@@ -34,9 +34,9 @@ public final class ScanMethods {
             TrafficClass.BULK,
             new Codec<>(
                     (request, writer) -> request.chunk()
-                            .writeTo(writer.writeLong(request.streamId().value())),
+                            .writeTo(writer.writeLong(request.readerId().value())),
                     reader -> new ReadRequest(
-                            new StreamId(reader.readLong()),
+                            new ShardId(reader.readLong()),
                             ChunkRequest.readFrom(reader).withTailPreference())),
             READ_CHUNK.responseCodec());
 
@@ -51,17 +51,21 @@ public final class ScanMethods {
                     (ranges, writer) -> writer.writeList(ranges, PendingRange::writeTo),
                     reader -> reader.readList(PendingRange::readFrom)));
 
-    /** A stream's request for its next chunk on a channel. It replaces the previous one, and releases that one's rows. */
-    public record ReadRequest(StreamId streamId, ChunkRequest chunk) {}
+    /**
+     * A stream shard's request for its next chunk on a channel. It replaces the previous one, and releases that one's rows.
+     *
+     * @param readerId has the shard's index and count, with the ID of a revision of the rules in place of the stream's
+     */
+    public record ReadRequest(ShardId readerId, ChunkRequest chunk) {}
 
     /**
      * A request for some documents of a chunk, by their numbers in its digest.
      *
      * @param isLast whether the worker discards the rows afterwards
      */
-    public record RowsRequest(StreamId streamId, int channel, long readId, BitSet selection, boolean isLast) {
+    public record RowsRequest(ShardId readerId, int channel, long readId, BitSet selection, boolean isLast) {
         private void writeTo(BinaryWriter writer) {
-            writer.writeLong(streamId.value())
+            writer.writeLong(readerId.value())
                     .writeVarLong(channel)
                     .writeLong(readId)
                     .writeBytes(Bytes.wrap(selection.toByteArray()))
@@ -70,7 +74,7 @@ public final class ScanMethods {
 
         private static RowsRequest readFrom(BinaryReader reader) {
             return new RowsRequest(
-                    new StreamId(reader.readLong()),
+                    new ShardId(reader.readLong()),
                     reader.readVarInt(),
                     reader.readLong(),
                     BitSet.valueOf(reader.readBytes().toByteBuffer()),

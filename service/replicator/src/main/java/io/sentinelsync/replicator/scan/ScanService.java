@@ -17,6 +17,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
@@ -130,9 +131,15 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     }
 
     @Override
-    public CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk) {
+    public CompletableFuture<List<EncodedChunk>> evaluateChunk(
+            List<ShardId> readerIds, String collection, Chunk chunk) {
         return CompletableFuture.supplyAsync(
-                () -> new EncodedChunk(collection, chunk, getRules(streamId).evaluator()), scanPool);
+                () -> EncodedChunk.encodeShards(
+                        collection,
+                        chunk,
+                        getRules(readerIds.get(0).getStreamId()).evaluator(),
+                        readerIds),
+                scanPool);
     }
 
     @Override
@@ -188,7 +195,9 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
         Rpc rpc = cluster.rpc();
         for (var method : List.of(ScanMethods.READ_CHUNK, ScanMethods.READ_TAIL)) {
             rpc.register(
-                    method, request -> awaitRules(request.streamId()).thenCompose(unused -> worker.readChunk(request)));
+                    method,
+                    request -> awaitRules(request.readerId().getStreamId())
+                            .thenCompose(unused -> worker.readChunk(request)));
         }
         rpc.register(
                 ScanMethods.READ_ROWS,

@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.scan;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -9,6 +10,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +82,8 @@ public final class ScanWorker {
         /** Returns a key near the end of {@code range}. Any result gives a correct scan. */
         CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range);
 
-        CompletableFuture<EncodedChunk> evaluateChunk(StreamId streamId, String collection, Chunk chunk);
+        /** Returns the rows of each of {@code readerIds}, which all have the same rules. */
+        CompletableFuture<List<EncodedChunk>> evaluateChunk(List<ShardId> readerIds, String collection, Chunk chunk);
     }
 
     private final ChunkSource source;
@@ -90,17 +94,17 @@ public final class ScanWorker {
     private final ReadThrottle throttle;
 
     @GuardedBy("this")
-    private final Map<Integer, Map<StreamId, Participant>> channels = new TreeMap<>();
+    private final Map<Integer, Map<ShardId, Participant>> channels = new TreeMap<>();
 
     /** The next read of each channel that has not changed since it was planned. */
     @GuardedBy("this")
     private final Map<Integer, Optional<Read>> plannedReads = new HashMap<>();
 
     @GuardedBy("this")
-    private final Map<StreamId, Long> lastRequestNanos = new HashMap<>();
+    private final Map<ShardId, Long> lastRequestNanos = new HashMap<>();
 
     @GuardedBy("this")
-    private final Map<StreamId, Long> lastFetchNanos = new HashMap<>();
+    private final Map<ShardId, Long> lastFetchNanos = new HashMap<>();
 
     @GuardedBy("this")
     private long lastReadId;
@@ -127,12 +131,12 @@ public final class ScanWorker {
     public synchronized CompletableFuture<Optional<ChunkDigest>> readChunk(ReadRequest request) {
         long nowNanos = environment.getNanos();
         int channel = request.chunk().getChannel();
-        Map<StreamId, Participant> participants = channels.computeIfAbsent(channel, unused -> new LinkedHashMap<>());
-        Participant previous = participants.get(request.streamId());
+        Map<ShardId, Participant> participants = channels.computeIfAbsent(channel, unused -> new LinkedHashMap<>());
+        Participant previous = participants.get(request.readerId());
         long queuedAtNanos = previous == null || previous.isServed ? nowNanos : previous.queuedAtNanos;
-        var participant = new Participant(request.streamId(), request.chunk(), queuedAtNanos, nowNanos);
-        participants.put(request.streamId(), participant);
-        if (lastRequestNanos.put(request.streamId(), nowNanos) == null) {
+        var participant = new Participant(request.readerId(), request.chunk(), queuedAtNanos, nowNanos);
+        participants.put(request.readerId(), participant);
+        if (lastRequestNanos.put(request.readerId(), nowNanos) == null) {
             newStreamNanos = nowNanos;
         }
         if (previous != null) {
@@ -144,7 +148,7 @@ public final class ScanWorker {
 
     public synchronized CompletableFuture<Bytes> readRows(RowsRequest request) {
         Participant participant =
-                channels.getOrDefault(request.channel(), Map.of()).get(request.streamId());
+                channels.getOrDefault(request.channel(), Map.of()).get(request.readerId());
         EncodedChunk rows = participant == null || participant.readId != request.readId() ? null : participant.rows;
         if (participant == null || rows == null) {
             return failedFuture(new ServiceException(
@@ -152,7 +156,7 @@ public final class ScanWorker {
                     "The worker %s no longer holds the rows of readId=%d, so the chunk is read again."
                             .formatted(environment.getNodeId(), request.readId())));
         }
-        lastFetchNanos.put(request.streamId(), environment.getNanos());
+        lastFetchNanos.put(request.readerId(), environment.getNanos());
         if (request.isLast()) {
             participant.enterPhase(Phase.EXPECTED, environment.getNanos());
             advanceChannel(request.channel());
@@ -190,7 +194,7 @@ public final class ScanWorker {
         Read best = null;
         long usedBytes = throttle.getReadingBytes();
         long urgentBytes = usedBytes;
-        for (Map.Entry<Integer, Map<StreamId, Participant>> channel : channels.entrySet()) {
+        for (Map.Entry<Integer, Map<ShardId, Participant>> channel : channels.entrySet()) {
             Collection<Participant> participants = channel.getValue().values();
             Read read = plannedReads
                     .computeIfAbsent(
@@ -225,9 +229,11 @@ public final class ScanWorker {
         List<Participant> members = read.members();
         members.forEach(member -> member.enterPhase(Phase.READING, nowNanos));
         plannedReads.remove(read.range().channel());
+        List<StreamId> streams =
+                members.stream().map(Participant::getRulesId).distinct().toList();
         Permit permit = throttle.startRead(
                 read.range().collection(),
-                members.size(),
+                streams.size(),
                 members.stream()
                         .mapToInt(member -> member.request.maxDocumentCount())
                         .min()
@@ -236,8 +242,7 @@ public final class ScanWorker {
                 Math.max(1, environment.listWorkers().size()),
                 nowNanos);
         long readId = ++lastReadId;
-        List<StreamId> streams = members.stream().map(member -> member.streamId).toList();
-        FilterMode filterMode = selectFilterMode(streams, permit, nowNanos);
+        FilterMode filterMode = selectFilterMode(listReaderIds(members), permit, nowNanos);
         Futures.onCompletion(
                 read.getFirst().request.prefersTail()
                         ? readTail(streams, read.range(), permit.documentCount())
@@ -263,28 +268,39 @@ public final class ScanWorker {
      * stream would examine it again, a rate limit could not count it, and a read that exceeds its timeout would make no progress.
      */
     @GuardedBy("this")
-    private FilterMode selectFilterMode(List<StreamId> streams, Permit permit, long nowNanos) {
+    private FilterMode selectFilterMode(List<ShardId> readerIds, Permit permit, long nowNanos) {
         if (hasFailedRead) {
             return FilterMode.NONE;
         }
-        boolean allowsAny = streams.containsAll(lastRequestNanos.keySet())
+        boolean allowsAny = readerIds.containsAll(lastRequestNanos.keySet())
                 && nowNanos - newStreamNanos >= FILTER_DELAY_NANOS
                 && limits.clusterBytesPerSecond() == 0
                 && permit.isFullSize();
         return allowsAny ? FilterMode.ANY : FilterMode.INDEXED;
     }
 
-    /** Evaluates the members' rules in parallel. One stream's failure does not affect the others. */
+    private static List<ShardId> listReaderIds(List<Participant> members) {
+        return members.stream().map(member -> member.readerId).toList();
+    }
+
+    /** Evaluates the rules of each stream once for all its shards, and those of different streams in parallel. One stream's failure does not affect the others. */
     private void evaluateChunk(
             Read read, long readId, Permit permit, @Nullable Chunk chunk, @Nullable Throwable readFailure) {
         long replyNanos = environment.getNanos();
         var rowBytes = new AtomicLong();
         List<CompletableFuture<?>> responses = new ArrayList<>();
-        for (Participant member : read.members()) {
-            CompletableFuture<EncodedChunk> evaluation = chunk == null
+        Map<StreamId, List<Participant>> membersByRules = read.members().stream()
+                .collect(Collectors.groupingBy(Participant::getRulesId, LinkedHashMap::new, Collectors.toList()));
+        Map<Participant, CompletableFuture<EncodedChunk>> evaluations = new HashMap<>();
+        for (List<Participant> shards : membersByRules.values()) {
+            CompletableFuture<List<EncodedChunk>> evaluation = chunk == null
                     ? failedFuture(readFailure)
-                    : source.evaluateChunk(member.streamId, read.range().collection(), chunk);
-            responses.add(evaluation
+                    : source.evaluateChunk(listReaderIds(shards), read.range().collection(), chunk);
+            shards.forEach(
+                    shard -> evaluations.put(shard, evaluation.thenApply(chunks -> chunks.get(shards.indexOf(shard)))));
+        }
+        for (Participant member : read.members()) {
+            responses.add(requireNonNull(evaluations.get(member))
                     .thenApply(rows ->
                             holdRows(member, rows.createDigest(environment.getNodeId(), readId, read.range()), rows))
                     .whenComplete((digest, failure) -> {
@@ -308,9 +324,9 @@ public final class ScanWorker {
     }
 
     private synchronized void removeParticipant(Participant member) {
-        Map<StreamId, Participant> participants = channels.get(member.request.getChannel());
+        Map<ShardId, Participant> participants = channels.get(member.request.getChannel());
         if (participants != null) {
-            participants.remove(member.streamId, member);
+            participants.remove(member.readerId, member);
         }
     }
 
@@ -328,13 +344,13 @@ public final class ScanWorker {
         isTimerScheduled = false;
         lastRequestNanos.values().removeIf(nanos -> nowNanos - nanos >= MAX_SILENCE_NANOS);
         lastFetchNanos.values().removeIf(nanos -> nowNanos - nanos >= MAX_SILENCE_NANOS);
-        for (Map<StreamId, Participant> participants : channels.values()) {
+        for (Map<ShardId, Participant> participants : channels.values()) {
             for (Participant participant : List.copyOf(participants.values())) {
                 if (participant.phase == Phase.WAITING && nowNanos - participant.phaseStartNanos >= MAX_WAIT_NANOS) {
                     participant.enterPhase(Phase.EXPECTED, nowNanos);
                     participant.response.complete(Optional.empty());
                 } else if (hasExpired(participant, nowNanos)) {
-                    participants.remove(participant.streamId);
+                    participants.remove(participant.readerId);
                 }
             }
         }
@@ -355,7 +371,7 @@ public final class ScanWorker {
             case WAITING, READING -> false;
             case HOLDING ->
                 ageNanos >= MAX_HOLD_NANOS
-                        || (ageNanos >= MAX_SILENCE_NANOS && !lastFetchNanos.containsKey(participant.streamId));
+                        || (ageNanos >= MAX_SILENCE_NANOS && !lastFetchNanos.containsKey(participant.readerId));
             case EXPECTED -> ageNanos >= MAX_ABSENCE_NANOS;
         };
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
@@ -133,10 +134,16 @@ class ChunkScanTest {
         List<Chunk.ScannedDocument> documents = IntStream.of(ids)
                 .mapToObj(id -> new Chunk.ScannedDocument(DocumentKey.fromBsonValue(new BsonInt32(id)), data))
                 .toList();
-        return new EncodedChunk(
-                COLLECTION,
-                new Chunk(new SentinelDocument(1, 1, 1, List.of(), List.of()).toBytes(), documents, KeyRange.ALL, null),
-                new DocumentEvaluator((collection, bson) -> rows, null, null));
+        return EncodedChunk.encodeShards(
+                        COLLECTION,
+                        new Chunk(
+                                new SentinelDocument(1, 1, 1, List.of(), List.of()).toBytes(),
+                                documents,
+                                KeyRange.ALL,
+                                null),
+                        new DocumentEvaluator((collection, bson) -> rows, null, null),
+                        List.of(new ShardId(1)))
+                .get(0);
     }
 
     private static Bytes encodeKey(int id) {

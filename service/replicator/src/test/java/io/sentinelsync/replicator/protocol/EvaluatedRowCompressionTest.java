@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.source.ChangeEvent;
@@ -48,7 +49,12 @@ class EvaluatedRowCompressionTest {
 
     @Test
     void compressesOnlySelectedRowsOfChunk() {
-        var chunk = new EncodedChunk("source", new Chunk(null, List.of(FIRST, SECOND), KeyRange.ALL, null), evaluator);
+        var chunk = EncodedChunk.encodeShards(
+                        "source",
+                        new Chunk(null, List.of(FIRST, SECOND), KeyRange.ALL, null),
+                        evaluator,
+                        List.of(new ShardId(1)))
+                .get(0);
         var selection = new BitSet();
         selection.set(1);
 

@@ -11,7 +11,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
@@ -50,7 +50,7 @@ class ScanServiceTest {
             throw new UnsupportedOperationException(method.getName());
         });
         var request = new ScanMethods.ReadRequest(
-                new StreamId(1),
+                new ShardId(1),
                 new ChunkRequest(
                         List.of(new PendingRange("orders", KeyRange.ALL, 1, 0)),
                         1,
