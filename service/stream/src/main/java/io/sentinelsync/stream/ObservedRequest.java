@@ -15,6 +15,15 @@ public record ObservedRequest(long userKey, long nonce, long checkpointId) {
         return Bytes.fromUtf8(userId).computeHash();
     }
 
+    /** Returns what a shard other than shard 0 logs instead of the requests of a bump, if it answers all of them. */
+    public static ObservedRequest forWholeBump(long checkpointId) {
+        return new ObservedRequest(0, 0, checkpointId);
+    }
+
+    public boolean coversWholeBump() {
+        return userKey == 0 && nonce == 0;
+    }
+
     public void writeTo(BinaryWriter writer) {
         writer.writeLong(userKey).writeLong(nonce).writeLong(checkpointId);
     }

@@ -38,6 +38,16 @@ public record StreamHead(
         return state == StreamState.SNAPSHOTTING || state == StreamState.RESNAPSHOTTING;
     }
 
+    /**
+     * Returns whether a bucket feed's step from {@code previous} to this head counts as a gap, although it came as an entry. One entry
+     * can end a snapshot and start another, so that its checkpoint covers operations which the feed has withheld. A merged entry can
+     * also hide the whole snapshot of a change of rules.
+     */
+    public boolean impliesGapAfter(StreamHead previous) {
+        return (previous.hasIncompleteSnapshot() && checkpointId > previous.checkpointId)
+                || rules.published() != previous.rules.published();
+    }
+
     public void writeTo(BinaryWriter writer) {
         position.writeTo(writer);
         rules.writeWithState(

@@ -6,6 +6,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftError;
 import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
@@ -81,6 +82,11 @@ public final class LogFeedSource implements FeedSource {
                 : new ServiceException(
                         FeedError.FEED_DIVERGED,
                         "The log has no entry with index=%d and hash=%x.".formatted(after.index(), after.hash()));
+    }
+
+    @Override
+    public List<CheckpointRecord> readCheckpoints(long maxId, int maxCount) {
+        return List.of();
     }
 
     @Override

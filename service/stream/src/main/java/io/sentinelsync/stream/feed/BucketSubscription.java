@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -43,8 +44,13 @@ final class BucketSubscription {
     private final Function<LogPosition, MemberRole> roleAtPosition;
     private final Consumer<Push> sender;
     private final Set<Long> userKeys;
+
+    /** A shard other than shard 0 does not know the users of a bump, and every confirmation waits for its answer. */
+    private final boolean prioritizesAllRequests;
+
     private List<Operation> pendingOperations = new ArrayList<>();
     private List<ObservedRequest> pendingRequests = new ArrayList<>();
+    private List<CheckpointRecord> pendingCheckpoints = new ArrayList<>(0);
     private int pendingBytes;
     private boolean hasPendingEntry;
     private long lastEntryNanos;
@@ -71,6 +77,7 @@ final class BucketSubscription {
         this.cursor = requireNonNullElse(request.after(), StreamHead.INITIAL);
         this.unpublishedOpId = cursor.lastOpId();
         this.userKeys = new HashSet<>(request.filter().addedUserKeys());
+        this.prioritizesAllRequests = request.filter().shardId().getIndex() > 0;
         this.roleAtPosition = roleAtPosition;
         this.sender = sender;
         this.pacedUntilNanos = nowNanos;
@@ -144,8 +151,13 @@ final class BucketSubscription {
         boolean publishesOperations =
                 cursor.checkpointId() > previous.checkpointId() && unpublishedOpId > previous.checkpointId();
         pendingRequests.addAll(entry.requests());
-        hasPendingEntry |=
-                publishesOperations || changesState || !pendingOperations.isEmpty() || !pendingRequests.isEmpty();
+        // The operations of another shard wait for this shard's record, even if it publishes none itself.
+        pendingCheckpoints.addAll(entry.checkpoints());
+        hasPendingEntry |= publishesOperations
+                || changesState
+                || !pendingOperations.isEmpty()
+                || !pendingRequests.isEmpty()
+                || !pendingCheckpoints.isEmpty();
         lastEntryNanos = nowNanos;
         boolean canWait = isPaced(nowNanos)
                 && !changesState
@@ -197,7 +209,7 @@ final class BucketSubscription {
     }
 
     boolean hasPrioritizedRequest(List<ObservedRequest> requests) {
-        return Iterables.any(requests, request -> userKeys.contains(request.userKey()));
+        return Iterables.any(requests, request -> prioritizesAllRequests || userKeys.contains(request.userKey()));
     }
 
     private boolean isPaced(long nowNanos) {
@@ -208,7 +220,8 @@ final class BucketSubscription {
         if (hasPendingEntry) {
             pacedUntilNanos = lastEntryNanos + PACING_NANOS;
         }
-        var entry = new FeedEntry(cursor, pendingOperations, pendingRequests);
+        var entry = new FeedEntry(cursor, pendingOperations, pendingRequests, pendingCheckpoints);
+        pendingCheckpoints = new ArrayList<>(0);
         pendingOperations = new ArrayList<>();
         pendingRequests = new ArrayList<>();
         pendingBytes = 0;

@@ -10,10 +10,12 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.rpc.Rpc;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
@@ -43,7 +45,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
     private final Timer stageTimer;
     private final TraceLog trace;
     private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
-    private final Map<ShardId, HeadReader> headReaders = new ConcurrentHashMap<>();
+    private final HeadReader headReader;
     private final Map<ShardId, StorageProgress> latestProgress = new ConcurrentHashMap<>();
     private final Map<ShardId, StorageProgress> sentProgress = new ConcurrentHashMap<>();
     private final AtomicLong reportIntervalCount = new AtomicLong();
@@ -63,6 +65,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
         this.rpc = rpc;
 
         this.locator = new MemberLocator(rpc, memberLookup, hasFailed);
+        this.headReader = new HeadReader(locator::getLeaderCache);
         rpc.register(FeedProtocol.PUSH, push -> {
             receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
             return CompletableFuture.completedFuture(true);
@@ -92,7 +95,14 @@ public final class FeedClient implements Feeds, AutoCloseable {
 
     @Override
     public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
-        return getHeadReader(shardId).readLatestHead();
+        return headReader.readLatestHead(shardId);
+    }
+
+    @Override
+    public CompletableFuture<CommonHead> readLatestHead(StreamId streamId, int shardCount) {
+        return shardCount == 1
+                ? Feeds.super.readLatestHead(streamId, 1)
+                : headReader.readCommonHead(streamId, shardCount);
     }
 
     @Override
@@ -121,10 +131,6 @@ public final class FeedClient implements Feeds, AutoCloseable {
     @Override
     public void close() {
         timer.cancel(false);
-    }
-
-    private HeadReader getHeadReader(ShardId shardId) {
-        return headReaders.computeIfAbsent(shardId, id -> new HeadReader(id, locator.getLeaderCache(id)));
     }
 
     /** Returns the highest index that this node has received, which is evidence for the restart rule (I9). */

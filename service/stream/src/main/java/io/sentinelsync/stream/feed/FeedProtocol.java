@@ -11,6 +11,7 @@ import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
+import io.sentinelsync.stream.CheckpointPage;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.OperationLists;
@@ -35,6 +36,13 @@ final class FeedProtocol {
             "feed.getState", TrafficClass.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
     static final RpcMethod<ShardId, StreamHead> READ_LATEST_HEAD =
             new RpcMethod<>("feed.readLatestHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
+
+    /** Requires feature level 6, as every stream with several shards does. */
+    static final RpcMethod<CheckpointRead, CheckpointPage> READ_CHECKPOINTS = new RpcMethod<>(
+            "feed.readCheckpoints",
+            TrafficClass.CONTROL,
+            new Codec<>(CheckpointRead::writeTo, CheckpointRead::readFrom),
+            CheckpointPage.CODEC);
 
     static final RpcMethod<FlushReport, Boolean> REPORT_FLUSH = new RpcMethod<>(
             "feed.reportFlush", TrafficClass.CONTROL, Codec.ofJson(FlushReport.class), RpcMethod.ACKNOWLEDGEMENT);
@@ -109,6 +117,16 @@ final class FeedProtocol {
                     index,
                     appliedIndex,
                     partitions == null ? null : BitSet.valueOf(HexFormat.of().parseHex(partitions)));
+        }
+    }
+
+    record CheckpointRead(ShardId shardId, long maxId, int maxCount) {
+        void writeTo(BinaryWriter writer) {
+            writer.writeLong(shardId.value()).writeLong(maxId).writeVarLong(maxCount);
+        }
+
+        static CheckpointRead readFrom(BinaryReader reader) {
+            return new CheckpointRead(new ShardId(reader.readLong()), reader.readLong(), reader.readVarInt());
         }
     }
 
@@ -203,7 +221,8 @@ final class FeedProtocol {
 
         /** See {@link OperationLists#copyRows}. */
         Push copyRows() {
-            var copy = new FeedEntry(entry.head(), OperationLists.copyRows(entry.operations()), entry.requests());
+            var copy = new FeedEntry(
+                    entry.head(), OperationLists.copyRows(entry.operations()), entry.requests(), entry.checkpoints());
             return new Push(subscriptionId, sequence, filterVersion, isGap, role, copy);
         }
 

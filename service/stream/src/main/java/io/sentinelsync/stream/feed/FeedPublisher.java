@@ -7,10 +7,12 @@ import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.VoterHistory;
+import io.sentinelsync.stream.CheckpointPage;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.feed.FeedProtocol.CheckpointRead;
 import io.sentinelsync.stream.feed.FeedProtocol.FlushReport;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberState;
@@ -109,6 +111,17 @@ public final class FeedPublisher implements AutoCloseable {
 
     CompletableFuture<StreamHead> readLatestHead() {
         return source.readLatestHead();
+    }
+
+    /** Each page has its own read of the head, which a log refuses while it may have lost a suffix (S5). */
+    CompletableFuture<CheckpointPage> readCheckpoints(CheckpointRead request) {
+        return source.readLatestHead()
+                .thenApplyAsync(
+                        latest -> new CheckpointPage(
+                                latest,
+                                source.readCheckpoints(
+                                        Math.min(request.maxId(), latest.checkpointId()), request.maxCount())),
+                        readExecutor);
     }
 
     void recordFlush(FlushReport report) {

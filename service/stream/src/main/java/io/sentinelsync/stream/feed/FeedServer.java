@@ -64,6 +64,9 @@ public final class FeedServer implements AutoCloseable {
         rpc.register(
                 FeedProtocol.READ_LATEST_HEAD, shardId -> getPublisher(shardId).readLatestHead());
         rpc.register(
+                FeedProtocol.READ_CHECKPOINTS,
+                read -> getPublisher(read.shardId()).readCheckpoints(read));
+        rpc.register(
                 FeedProtocol.READ_PARTITIONS,
                 read -> getPublisher(read.shardId()).readPartitions(read));
         rpc.register(FeedProtocol.REPORT_FLUSH, report -> {
@@ -80,7 +83,7 @@ public final class FeedServer implements AutoCloseable {
                 rpc.getControlLoop(), this::handleTimer, FeedProtocol.HEARTBEAT_INTERVAL.dividedBy(RELEASES_PER_TICK));
     }
 
-    /** Divides its budget by the number of streams in the cluster, all of which each storage node reads. */
+    /** Divides its budget by the number of stream shards in the cluster, all of which one storage node can read. */
     public static FeedServer start(ClusterClient cluster, RaftHost raftHost, MeterRegistry meters) {
         long cacheBytes = MemoryBudget.FEEDS.getBytes();
         return new FeedServer(
@@ -90,9 +93,7 @@ public final class FeedServer implements AutoCloseable {
                 () -> cacheBytes
                         / Math.max(
                                 1,
-                                cluster.metadata()
-                                        .getView()
-                                        .list(StreamRecord.TABLE)
+                                StreamRecord.listAllShards(cluster.metadata().getView())
                                         .size()),
                 meters);
     }

@@ -2,6 +2,7 @@ package io.sentinelsync.stream.feed;
 
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** One member's copy of a stream log. Called from any thread; only {@link #readEntries} may block. */
+/** One member's copy of a stream log. Called from any thread; only {@link #readEntries} and {@link #readCheckpoints} may block. */
 public interface FeedSource {
     /** Returns the head after the last applied entry. */
     StreamHead getHead();
@@ -26,4 +27,7 @@ public interface FeedSource {
 
     /** Returns a head that includes every entry committed before the call. Fails unless this member leads. */
     CompletableFuture<StreamHead> readLatestHead();
+
+    /** Returns the last {@code maxCount} records with an ID up to {@code maxId}, newest first. It includes those of every head that was returned before. */
+    List<CheckpointRecord> readCheckpoints(long maxId, int maxCount);
 }

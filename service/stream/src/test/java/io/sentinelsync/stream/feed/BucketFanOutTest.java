@@ -11,6 +11,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -188,6 +189,11 @@ class BucketFanOutTest {
 
         @Override
         public List<FeedEntry> readEntries(LogPosition after, int maxBytes) {
+            return List.of();
+        }
+
+        @Override
+        public List<CheckpointRecord> readCheckpoints(long maxId, int maxCount) {
             return List.of();
         }
 

@@ -18,6 +18,7 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
@@ -530,6 +531,11 @@ class FeedTest {
                 throw new ServiceException(FeedError.FEED_PURGED, "firstIndex=" + firstIndex);
             }
             return entries.stream().skip(after.index()).toList();
+        }
+
+        @Override
+        public List<CheckpointRecord> readCheckpoints(long maxId, int maxCount) {
+            return List.of();
         }
 
         @Override

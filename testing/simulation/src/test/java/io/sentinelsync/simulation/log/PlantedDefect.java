@@ -1,6 +1,7 @@
 package io.sentinelsync.simulation.log;
 
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
@@ -45,6 +46,11 @@ enum PlantedDefect {
                 return PlantedDefect.this == SKIPS_ENTRY_FROM_DISK && entries.size() > 1
                         ? entries.subList(1, entries.size())
                         : entries;
+            }
+
+            @Override
+            public List<CheckpointRecord> readCheckpoints(long maxId, int maxCount) {
+                return source.readCheckpoints(maxId, maxCount);
             }
 
             @Override
