@@ -275,6 +275,11 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
+    public boolean isRecoveryUnverified() {
+        return stream.isRecoveryUnverified;
+    }
+
+    @Override
     public void confirmRecovery() {
         stream.checker.checkCheckpointFollows(electedAtSequence);
         stream.isRecoveryUnverified = false;

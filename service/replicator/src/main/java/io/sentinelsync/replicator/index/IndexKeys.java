@@ -22,6 +22,10 @@ public final class IndexKeys {
     public static final Bytes PROBE_POSITIONS = Bytes.wrap(new byte[] {STATE, 8});
     public static final Bytes RELOAD_STATE = Bytes.wrap(new byte[] {STATE, 10});
 
+    public static final Bytes CHECKPOINT_BOUNDS = Bytes.wrap(new byte[] {STATE, 11});
+
+    private static final byte CHECKPOINT = 12;
+
     private static final Bytes REFERENCE_KEY_PREFIX = Bytes.wrap(new byte[] {STATE, 9});
     private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});
     public static final Bytes REJECTIONS_START = Bytes.wrap(new byte[] {REJECTION});
@@ -53,6 +57,24 @@ public final class IndexKeys {
                 .writeByte(REJECTION)
                 .writeRaw(indexKey.slice(1, indexKey.length() - 1))
                 .toBytes();
+    }
+
+    /** Returns the key of a stream shard's checkpoint record. Later checkpoints have lower keys, so a range reads them first. */
+    public static Bytes encodeCheckpointKey(long checkpointId) {
+        return new BinaryWriter(2 + Long.BYTES)
+                .writeByte(STATE)
+                .writeByte(CHECKPOINT)
+                .writeLong(Long.MAX_VALUE - checkpointId)
+                .toBytes();
+    }
+
+    /** Returns whether {@code key} belongs to the stream's own state, whose keys precede all others. */
+    public static boolean isStateKey(Bytes key) {
+        return key.array()[key.offset()] == STATE;
+    }
+
+    public static boolean isCheckpointKey(Bytes key) {
+        return isStateKey(key) && key.array()[key.offset() + 1] == CHECKPOINT;
     }
 
     static boolean isDocumentKey(Bytes key) {

@@ -273,6 +273,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
+    public boolean isRecoveryUnverified() {
+        return log.isRecoveryUnverified();
+    }
+
+    @Override
     public void confirmRecovery() {
         log.markRecoveryVerified();
     }

@@ -17,6 +17,7 @@ final class FeedHead {
     record AcceptedEntry(Bytes encoded, LogEntry entry, AppliedState state) {}
 
     private final StreamStateMachine.Owner owner;
+    private final CheckpointHistory checkpoints;
 
     /** The published entries that await their apply. Ratis's limit on pending entries bounds them. */
     @GuardedBy("this")
@@ -28,8 +29,9 @@ final class FeedHead {
 
     private volatile StreamHead head = StreamHead.INITIAL;
 
-    FeedHead(StreamStateMachine.Owner owner) {
+    FeedHead(StreamStateMachine.Owner owner, CheckpointHistory checkpoints) {
         this.owner = owner;
+        this.checkpoints = checkpoints;
     }
 
     StreamHead getHead() {
@@ -38,6 +40,7 @@ final class FeedHead {
 
     synchronized void setHead(StreamHead newHead) {
         unappliedEntries.clear();
+        checkpoints.reset();
         lastIndex = newHead.position().index();
         head = newHead;
     }
@@ -77,6 +80,7 @@ final class FeedHead {
         if (state == null) {
             return null;
         }
+        checkpoints.addEntry(entry);
         head = state.head();
         owner.publishEntry(entry.toFeedEntry(state.head()));
         return new AcceptedEntry(encoded, entry, state);

@@ -4,6 +4,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexChange;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
@@ -18,6 +19,7 @@ import net.jpountz.lz4.LZ4Factory;
  * One entry of a stream log: operations, index changes, resume position and checkpoint, which commit together (I3).
  *
  * @param predecessorHash the hash of the encoded entry that this one follows, or 0 for the first
+ * @param indexChanges in key order
  */
 public record LogEntry(
         long predecessorHash,
@@ -76,7 +78,12 @@ public record LogEntry(
     }
 
     public FeedEntry toFeedEntry(StreamHead head) {
-        return new FeedEntry(head, operations, requests);
+        return new FeedEntry(head, operations, requests, listCheckpoints());
+    }
+
+    /** Returns a stream shard's checkpoints in this entry, in ascending ID order. */
+    public List<CheckpointRecord> listCheckpoints() {
+        return StoredCheckpoints.listRecords(indexChanges);
     }
 
     private int estimateEncodedSize() {

@@ -22,18 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a member's accepted entries back from its Raft log. */
 public final class LogFeedSource implements FeedSource {
-    private final Supplier<StreamHead> appliedHead;
+    private final StreamStateMachine stateMachine;
     private final Supplier<Optional<ReplicatedLog>> openLog;
 
     /** {@code openLog} is empty until the log has been opened. */
-    public LogFeedSource(Supplier<StreamHead> appliedHead, Supplier<Optional<ReplicatedLog>> openLog) {
-        this.appliedHead = appliedHead;
+    public LogFeedSource(StreamStateMachine stateMachine, Supplier<Optional<ReplicatedLog>> openLog) {
+        this.stateMachine = stateMachine;
         this.openLog = openLog;
     }
 
     @Override
     public StreamHead getHead() {
-        return appliedHead.get();
+        return stateMachine.getFeedHead();
     }
 
     @Override
@@ -86,7 +86,7 @@ public final class LogFeedSource implements FeedSource {
 
     @Override
     public List<CheckpointRecord> readCheckpoints(long maxId, int maxCount) {
-        return List.of();
+        return stateMachine.getCheckpoints().readRecords(maxId, maxCount);
     }
 
     @Override

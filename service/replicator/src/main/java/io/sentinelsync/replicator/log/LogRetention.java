@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how far a log may be purged, from the indexes that storage nodes have flushed and samples of its size. */
@@ -46,6 +48,7 @@ public final class LogRetention {
     }
 
     private final long maxLogBytes;
+    private final IntPredicate ownsPartition;
 
     /** The total size of the entries through each sampled index. It reaches back at least twice the cap. */
     @GuardedBy("this")
@@ -55,8 +58,9 @@ public final class LogRetention {
     private long totalBytes;
 
     /** {@code stored} is the value of an earlier {@link #toIndexChange}, or null for an empty log. */
-    LogRetention(long maxLogBytes, @Nullable Bytes stored) {
+    LogRetention(long maxLogBytes, @Nullable Bytes stored, IntPredicate ownsPartition) {
         this.maxLogBytes = maxLogBytes;
+        this.ownsPartition = ownsPartition;
         if (stored != null) {
             offsets.clear();
             new BinaryReader(stored)
@@ -142,7 +146,8 @@ public final class LogRetention {
         return totalBytes - (sample == null ? 0 : sample.getValue());
     }
 
-    private static boolean hasEveryPartition(Collection<LogReader> readers) {
+    /** Considers only the partitions whose buckets the log has. */
+    private boolean hasEveryPartition(Collection<LogReader> readers) {
         var partitions = new BitSet();
         for (LogReader reader : readers) {
             BitSet complete = reader.progress().completePartitions();
@@ -150,6 +155,6 @@ public final class LogRetention {
                 partitions.or(complete);
             }
         }
-        return partitions.cardinality() == Buckets.PARTITION_COUNT;
+        return IntStream.range(0, Buckets.PARTITION_COUNT).filter(ownsPartition).allMatch(partitions::get);
     }
 }

@@ -14,6 +14,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Computes {@link StorageLag} from the entries that a member applies. No I/O or clock. Thread-safe. */
 public final class StorageLagTracker {
@@ -46,7 +48,13 @@ public final class StorageLagTracker {
     @GuardedBy("this")
     private StreamState stateBeforeRequiredIndex = StreamState.STALLED;
 
-    public StorageLagTracker(StreamHead head, long nowNanos) {
+    /** The partitions whose buckets the log has. */
+    private final int[] partitions;
+
+    public StorageLagTracker(StreamHead head, IntPredicate ownsPartition, long nowNanos) {
+        partitions = IntStream.range(0, Buckets.PARTITION_COUNT)
+                .filter(ownsPartition)
+                .toArray();
         this.head = head;
         resetHead(head, nowNanos);
     }
@@ -93,9 +101,11 @@ public final class StorageLagTracker {
                     .forEach(partition -> appliedIndexes[partition] = Math.max(
                             appliedIndexes[partition], reader.progress().appliedIndex()));
         }
-        LongSummaryStatistics available =
-                Arrays.stream(appliedIndexes).filter(index -> index >= 0).summaryStatistics();
-        return measureLag(available.getMin(), Buckets.PARTITION_COUNT - (int) available.getCount(), nowNanos);
+        LongSummaryStatistics available = Arrays.stream(partitions)
+                .mapToLong(partition -> appliedIndexes[partition])
+                .filter(index -> index >= 0)
+                .summaryStatistics();
+        return measureLag(available.getMin(), partitions.length - (int) available.getCount(), nowNanos);
     }
 
     private synchronized StorageLag measureLag(long servedIndex, int unavailableCount, long nowNanos) {

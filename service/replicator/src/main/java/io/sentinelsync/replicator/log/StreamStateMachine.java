@@ -36,6 +36,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         List<LogRetention.LogReader> listLogReaders();
 
+        /** Returns whether the log has the buckets of {@code partition}. The log of a stream shard has only some. */
+        default boolean ownsPartition(int partition) {
+            return true;
+        }
+
         boolean canLead();
 
         boolean hasDiskSpace();
@@ -66,6 +71,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     private final Executor flushExecutor;
     private final Owner owner;
     private final FeedHead feedHead;
+    private final CheckpointHistory checkpoints;
     private volatile AppliedState state;
     private volatile LogRetention retention;
     private long flushedIndex;
@@ -88,7 +94,8 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
         this.maxLogBytes = maxLogBytes;
         this.flushExecutor = flushExecutor;
         this.owner = owner;
-        feedHead = new FeedHead(owner);
+        checkpoints = new CheckpointHistory(index);
+        feedHead = new FeedHead(owner, checkpoints);
         loadState();
     }
 
@@ -100,6 +107,10 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     /** Returns a state that the index includes. */
     public AppliedState getState() {
         return state;
+    }
+
+    public CheckpointHistory getCheckpoints() {
+        return checkpoints;
     }
 
     public LogRetention getRetention() {
@@ -123,6 +134,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
                 ? List.of(next.toIndexChange(), retention.toIndexChange())
                 : List.of(next.toIndexChange());
         index.writeChanges(Iterables.concat(accepted.entry().indexChanges(), stateChanges));
+        checkpoints.markApplied(next.head().checkpointId());
         unflushedBytes += encoded.length();
         state = next;
         return ACCEPTED;
@@ -278,7 +290,7 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     private void loadState() {
         state = AppliedState.readFrom(index);
         feedHead.setHead(state.head());
-        retention = new LogRetention(maxLogBytes, index.readValue(IndexKeys.LOG_OFFSETS));
+        retention = new LogRetention(maxLogBytes, index.readValue(IndexKeys.LOG_OFFSETS), owner::ownsPartition);
         flushedIndex = state.head().position().index();
         lastFlush = CompletableFuture.completedFuture(flushedIndex);
         // No storage node has reported yet after a start.

@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
 import io.sentinelsync.sentinel.CheckpointIds;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.stream.StreamState;
 
 /**
@@ -20,6 +21,7 @@ final class CheckpointGate {
     private static final long NO_PROPOSAL = 0;
 
     private final Sequencer sequencer;
+    private final CheckpointRecorder recorder;
 
     /** The checkpoint counter of the last sentinel event that was proposed, until it is published or withdrawn. */
     private long proposedCounter = NO_PROPOSAL;
@@ -33,15 +35,17 @@ final class CheckpointGate {
     /** A check must follow this checkpoint counter: the first that was proposed above that fence, or at the end of a snapshot. */
     private long requiredCheckCounter;
 
-    CheckpointGate(Sequencer sequencer) {
+    CheckpointGate(Sequencer sequencer, CheckpointRecorder recorder) {
         this.sequencer = sequencer;
+        this.recorder = recorder;
     }
 
     /**
-     * Proposes the sentinel event that was just observed, which must follow the lift of the fence with {@code passedGeneration}.
+     * Proposes {@code sentinel}, which was just observed and must follow the lift of the fence with {@code passedGeneration}.
      * That generation is 0 if the event is the first checkpoint above no fence.
      */
-    void proposeCheckpoint(long passedGeneration) {
+    void proposeCheckpoint(SentinelDocument sentinel, long passedGeneration) {
+        recorder.addProposal(sentinel);
         if (!hasProposal() && sequencer.getState() != StreamState.STREAMING) {
             requiredCheckCounter = sequencer.getHighestCounter();
         }
@@ -60,6 +64,7 @@ final class CheckpointGate {
 
     void withdrawProposal() {
         proposedCounter = NO_PROPOSAL;
+        recorder.withdrawProposals();
         sequencer.setAwaitedCheckCounter(0);
     }
 
@@ -74,6 +79,7 @@ final class CheckpointGate {
             return false;
         }
         sequencer.createCheckpoint(proposedCounter);
+        recorder.acceptProposals(checkpointLowerBound);
         withdrawProposal();
         return true;
     }

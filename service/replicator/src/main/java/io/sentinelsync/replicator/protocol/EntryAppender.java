@@ -17,6 +17,7 @@ final class EntryAppender {
     private final Sequencer sequencer;
     private final PositionTracker position;
     private final SnapshotScanner scanner;
+    private final CheckpointRecorder recorder;
     private final LogWriter log;
 
     private final Supplier<ResourceLimits> limits;
@@ -31,6 +32,7 @@ final class EntryAppender {
             Sequencer sequencer,
             PositionTracker position,
             SnapshotScanner scanner,
+            CheckpointRecorder recorder,
             LogWriter log,
             StreamEffects effects,
             Supplier<ResourceLimits> limits,
@@ -38,6 +40,7 @@ final class EntryAppender {
         this.sequencer = sequencer;
         this.position = position;
         this.scanner = scanner;
+        this.recorder = recorder;
         this.log = log;
 
         this.limits = limits;
@@ -69,12 +72,13 @@ final class EntryAppender {
                 && 2 * log.getUncommittedBytes() <= limits.get().appendBytes();
     }
 
-    /** Appends an entry for answers, data or a keepalive. Returns whether one is due that needs a sentinel event first. */
+    /** Appends an entry for answers, checkpoint records, data or a keepalive. Returns whether one is due that needs a sentinel event first. */
     boolean appendIfDue(long nowNanos) {
         boolean hasData = sequencer.hasDataToPublish() || sequencer.hasDataAfterCheckpoint();
         boolean isDataDue = hasData && pacer.checkDataDue(nowNanos);
         boolean isKeepaliveDue = position.hasPosition() && pacer.isKeepaliveDue(nowNanos);
         boolean isEntryDue = sequencer.hasAnsweredRequests()
+                || recorder.hasUnloggedRecords()
                 || (isDataDue && sequencer.hasDataToPublish())
                 || (isKeepaliveDue && pacer.isTokenWorthLogging(position.getTokenReceivedAtNanos()));
         if (isEntryDue && log.canAppendCheckpoint()) {
@@ -101,6 +105,7 @@ final class EntryAppender {
         }
         hasAppended = true;
         scanner.logPlan();
+        recorder.logRecords(log.getCommittedProgress().checkpointId());
         appendedBytesSinceTimer += sequencer.getPendingBytes();
         // Compression takes milliseconds, so only the large entries of a snapshot get it: no confirmation waits for
         // those.

@@ -2,7 +2,9 @@ package io.sentinelsync.replicator.protocol;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
@@ -40,6 +42,10 @@ final class Sequencer {
     private static final int MAX_UNANSWERED_REQUESTS = 100_000;
 
     private final String ruleSet;
+
+    /** Whether the log names each answered request. A later shard of a stream needs only prove which bumps it has answered. */
+    private final boolean listsRequests;
+
     private final IndexOverlay index;
     private final Consumer<ObservedRequest> answerListener;
     private final Deque<ObservedRequest> unansweredRequests = new ArrayDeque<>();
@@ -87,8 +93,14 @@ final class Sequencer {
     private long scanStartCount;
     private long documentCountChange;
 
-    Sequencer(String ruleSet, StreamProgress logged, IndexOverlay index, Consumer<ObservedRequest> answerListener) {
+    Sequencer(
+            ShardId shardId,
+            String ruleSet,
+            StreamProgress logged,
+            IndexOverlay index,
+            Consumer<ObservedRequest> answerListener) {
         this.ruleSet = ruleSet;
+        listsRequests = shardId.getIndex() == 0;
         this.index = index;
         this.answerListener = answerListener;
         state = logged.state();
@@ -221,8 +233,7 @@ final class Sequencer {
             if (request.checkpointId() > incompleteIdsByNonce.getOrDefault(request.nonce(), lastIncompleteId)) {
                 incompleteIdsByNonce.remove(request.nonce());
                 answerListener.accept(request);
-                answeredRequests.add(request);
-                pendingBytes += 24;
+                addAnswer(request);
             } else {
                 incompleteIdsByNonce.putIfAbsent(request.nonce(), lastIncompleteId);
                 if (incompleteIdsByNonce.size() > MAX_UNANSWERED_REQUESTS) {
@@ -235,6 +246,17 @@ final class Sequencer {
         verifiedIds
                 .headSet(oldest == null ? Long.MAX_VALUE : oldest.checkpointId())
                 .clear();
+    }
+
+    /** At or below {@link #lastIncompleteId}, only the repeated requests of a bump are answered, so they are listed (S3). */
+    private void addAnswer(ObservedRequest request) {
+        ObservedRequest answer = listsRequests || request.checkpointId() <= lastIncompleteId
+                ? request
+                : ObservedRequest.forWholeBump(request.checkpointId());
+        if (!answer.coversWholeBump() || !answer.equals(Iterables.getLast(answeredRequests, null))) {
+            answeredRequests.add(answer);
+            pendingBytes += 24;
+        }
     }
 
     /**

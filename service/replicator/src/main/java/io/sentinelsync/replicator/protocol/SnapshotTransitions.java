@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.protocol;
 
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.CursorSupervisor;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * records each such transition in the stream's log.
  */
 public final class SnapshotTransitions {
+    private final ShardId shardId;
     private final Sequencer sequencer;
     private final SnapshotScanner scanner;
     private final PositionTracker position;
@@ -28,9 +30,16 @@ public final class SnapshotTransitions {
     /** The collections for whose scans {@link #rulesChange} waits, or null before its barrier has arrived. */
     private @Nullable Set<String> awaitedScans;
 
+    /** The latest revision that this shard would no longer defer. */
+    private int readyRevision;
+
+    /** The latest revision that no shard of the stream would defer. It stays 0 in a stream with one shard. */
+    private int commonReadyRevision;
+
     private boolean isSuperseded;
 
     SnapshotTransitions(
+            ShardId shardId,
             Sequencer sequencer,
             SnapshotScanner scanner,
             PositionTracker position,
@@ -39,6 +48,7 @@ public final class SnapshotTransitions {
             LogWriter log,
             StreamEffects effects,
             EntryAppender entries) {
+        this.shardId = shardId;
         this.sequencer = sequencer;
         this.scanner = scanner;
         this.position = position;
@@ -98,7 +108,7 @@ public final class SnapshotTransitions {
      */
     boolean changeRulesIfDue(long nowNanos) {
         RulesChange change = rulesChange;
-        if (change == null || !barriers.isObserved(rulesBarrierIndex) || isDeferred(change)) {
+        if (change == null || !barriers.isObserved(rulesBarrierIndex) || !admitChange(change)) {
             return false;
         }
         // Publishes the last checkpoint of the previous rules, so that its requests do not wait for the scan.
@@ -121,6 +131,25 @@ public final class SnapshotTransitions {
         cursor.closeCursor(nowNanos);
         isSuperseded = true;
         return true;
+    }
+
+    int getReadyRevision() {
+        return Math.max(readyRevision, sequencer.getAppliedRevision());
+    }
+
+    void observeCommonReadyRevision(int revision) {
+        if (rulesChange != null && commonReadyRevision < rulesChange.revision() && revision >= rulesChange.revision()) {
+            rulesBarrierIndex = barriers.requestBarrier();
+        }
+        commonReadyRevision = revision;
+    }
+
+    /** No checkpoint is common while shards have different revisions, so a shard also waits while another would defer the change. */
+    private boolean admitChange(RulesChange change) {
+        if (readyRevision < change.revision() && !isDeferred(change)) {
+            readyRevision = change.revision();
+        }
+        return (shardId.getCount() == 1 ? readyRevision : commonReadyRevision) >= change.revision();
     }
 
     /**

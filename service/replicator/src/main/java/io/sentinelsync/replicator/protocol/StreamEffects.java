@@ -80,6 +80,9 @@ public interface StreamEffects {
 
     void recordEvent(Reason event);
 
+    /** Returns whether the log can have lost committed entries to old disks. */
+    boolean isRecoveryUnverified();
+
     /** Reports that a checkpoint at or after this leader's first barrier has committed. */
     void confirmRecovery();
 }

@@ -55,6 +55,7 @@ public final class StreamProtocol {
     private final SourceContact contact;
     private final BarrierScheduler barriers;
     private final FenceTracker fences;
+    private final CheckpointRecorder recorder;
     private final CheckpointGate checkpoints;
     private final DataLossGate dataLossGate;
     private final EntryAppender entries;
@@ -89,7 +90,7 @@ public final class StreamProtocol {
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex);
-        sequencer = new Sequencer(ruleSet, applied.progress(), index, effects::recordAnswer);
+        sequencer = new Sequencer(shardId, ruleSet, applied.progress(), index, effects::recordAnswer);
         log = new LogWriter(applied, sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
         cursor = new CursorSupervisor(
@@ -100,12 +101,15 @@ public final class StreamProtocol {
         contact = new SourceContact(stallTimeoutNanos, nowNanos);
         barriers = new BarrierScheduler(shardId, random, effects);
         fences = new FenceTracker(shardId, barriers);
-        checkpoints = new CheckpointGate(sequencer);
+        recorder = new CheckpointRecorder(shardId, ruleSet, sequencer, appliedIndex, effects);
+        checkpoints = new CheckpointGate(sequencer, recorder);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
-        entries = new EntryAppender(settings, sequencer, position, scanner, log, effects, () -> this.limits, nowNanos);
-        snapshots = new SnapshotTransitions(sequencer, scanner, position, cursor, barriers, log, effects, entries);
+        entries = new EntryAppender(
+                settings, sequencer, position, scanner, recorder, log, effects, () -> this.limits, nowNanos);
+        snapshots =
+                new SnapshotTransitions(shardId, sequencer, scanner, position, cursor, barriers, log, effects, entries);
         validator = new SentinelValidator(effects);
     }
 
@@ -261,6 +265,21 @@ public final class StreamProtocol {
     /** Changes the rules in place, unless {@code change} is already requested or logged. */
     public void requestRulesChange(RulesChange change) {
         snapshots.requestRulesChange(change);
+    }
+
+    /** Returns the latest revision of the rules that this shard has applied, or would apply without waiting for a scan. */
+    public int getReadyRevision() {
+        return snapshots.getReadyRevision();
+    }
+
+    /** Reports the lowest {@link #getReadyRevision} of the stream's shards. With several shards, a change of rules waits for it. */
+    public void observeCommonReadyRevision(int revision) {
+        snapshots.observeCommonReadyRevision(revision);
+    }
+
+    /** Lets this shard delete the records of the checkpoints below {@code checkpointId}. */
+    public void observeRetainedCheckpoint(long checkpointId) {
+        recorder.observeRetainedCheckpoint(checkpointId);
     }
 
     /** Must be the first call if the caller's rules have another {@code revision} than the one that the log names. */
@@ -451,11 +470,16 @@ public final class StreamProtocol {
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
         long counter = sentinel.getCheckpointCounter();
-        if (allowsCheckpoint(nowNanos)
+        if (recorder.observeSentinel(sentinel)
+                && allowsCheckpoint(nowNanos)
                 && admitCheckpoint(event.knownEpoch(), counter, nowNanos)
                 && sequencer.admitCheckpoint(checkpointLowerBound)) {
-            checkpoints.proposeCheckpoint(FenceTracker.findPassedGeneration(
-                    event.knownEpoch().findFence(shardId).orElse(null), counter, sequencer.getLoggedCheckpointId()));
+            checkpoints.proposeCheckpoint(
+                    sentinel,
+                    FenceTracker.findPassedGeneration(
+                            event.knownEpoch().findFence(shardId).orElse(null),
+                            counter,
+                            sequencer.getLoggedCheckpointId()));
             monitor.answerWithoutCheck();
         }
         publishCheckpoint(nowNanos);
@@ -568,6 +592,7 @@ public final class StreamProtocol {
         if (!position.hasPosition()
                 || needsSentinelEvent
                 || isAtOrBelowLowerBound()
+                || (recorder.hasSkippedCandidate() && allowsCheckpoint(nowNanos))
                 || (sequencer.getState() != StreamState.STREAMING && monitor.isComplete())
                 || (!areScansPaused && scanner.canStartRead(nowNanos))) {
             barriers.requestSentinelEvent();

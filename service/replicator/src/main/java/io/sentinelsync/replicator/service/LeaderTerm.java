@@ -75,6 +75,7 @@ final class LeaderTerm implements AutoCloseable {
     private final StorageStallDetector storageStalls;
     private final DiskGuard diskGuard;
     private final RecoveryFence recoveryFence;
+    private final ShardCoordination coordination;
     private final PauseDetector pauses = new PauseDetector(startNanos);
     private final Future<?> supervision;
     private volatile @Nullable StreamLeader leader;
@@ -121,6 +122,7 @@ final class LeaderTerm implements AutoCloseable {
                 member::measureStorageLag);
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
         recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
+        coordination = new ShardCoordination(cluster.metadata(), shardId);
         diskGuard = new DiskGuard(context, shardId);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -269,6 +271,7 @@ final class LeaderTerm implements AutoCloseable {
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
             protocol.observeEpoch(SentinelEpoch.readFrom(metadata).epoch());
+            coordination.updateProtocol(protocol);
             protocol.setCheckpointsPaused(recoveryLowerBoundId.isEmpty());
             Reason suspension = context.sentinel()
                     .findRefusal()

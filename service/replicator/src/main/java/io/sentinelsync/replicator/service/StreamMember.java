@@ -109,9 +109,8 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
         statusReporter = new StatusReporter(shardId, context.cluster().nodeId(), index);
         executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + shardId));
-        storageLag = new StorageLagTracker(stateMachine.getFeedHead(), System.nanoTime());
-        publisher = feedServer.addStream(
-                shardId, new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log)));
+        storageLag = new StorageLagTracker(stateMachine.getFeedHead(), shardId::ownsPartition, System.nanoTime());
+        publisher = feedServer.addStream(shardId, new LogFeedSource(stateMachine, () -> Optional.ofNullable(log)));
     }
 
     AppliedState getState() {
@@ -281,6 +280,11 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                         node.failed() || (node.needsReplacement() && !liveness.isAlive(node.id()))))
                 .filter(reader -> reader.progress().flushedIndex() != Long.MAX_VALUE)
                 .toList();
+    }
+
+    @Override
+    public boolean ownsPartition(int partition) {
+        return shardId.ownsPartition(partition);
     }
 
     @Override

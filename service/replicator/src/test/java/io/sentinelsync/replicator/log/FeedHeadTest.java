@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class FeedHeadTest {
     private final StreamStateMachineTest.RecordingOwner owner = new StreamStateMachineTest.RecordingOwner();
-    private final FeedHead feedHead = new FeedHead(owner);
+    private final FeedHead feedHead = new FeedHead(owner, new CheckpointHistory(null));
     private final Bytes first = StreamStateMachineTest.encodeEntry(0, 1);
     private final Bytes second = StreamStateMachineTest.encodeEntry(first.computeHash(), 2);
     private final Bytes rival = StreamStateMachineTest.encodeEntry(first.computeHash(), 9);

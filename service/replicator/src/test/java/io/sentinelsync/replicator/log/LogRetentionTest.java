@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class LogRetentionTest {
     private static final long MAX_LOG_BYTES = 20_000;
 
-    private final LogRetention retention = new LogRetention(MAX_LOG_BYTES, null);
+    private final LogRetention retention = new LogRetention(MAX_LOG_BYTES, null, partition -> true);
 
     @BeforeEach
     void recordEntries() {
@@ -82,7 +82,7 @@ class LogRetentionTest {
     @Test
     void keepsSizesAcrossRestart() {
         var restarted =
-                new LogRetention(MAX_LOG_BYTES, retention.toIndexChange().value());
+                new LogRetention(MAX_LOG_BYTES, retention.toIndexChange().value(), partition -> true);
 
         assertThat(selectPurgeIndex(restarted, createReaders(700L, 850L, 1000L)))
                 .isEqualTo(850);

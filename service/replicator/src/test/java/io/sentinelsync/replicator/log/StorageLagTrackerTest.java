@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Entry {@code index} is applied at second {@code index}. */
 class StorageLagTrackerTest {
-    private final StorageLagTracker tracker = new StorageLagTracker(StreamHead.INITIAL, 0);
+    private final StorageLagTracker tracker = new StorageLagTracker(StreamHead.INITIAL, partition -> true, 0);
     private final StorageStallDetector stalls = new StorageStallDetector(Duration.ofSeconds(3), 0);
     private long lastIndex;
 

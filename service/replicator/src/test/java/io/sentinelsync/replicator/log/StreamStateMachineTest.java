@@ -273,7 +273,7 @@ class StreamStateMachineTest {
         index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20);
         stateMachine = new StreamStateMachine(index, MAX_LOG_BYTES, Runnable::run, owner);
         log = host.openLog(1, List.of(new Member(NODE_ID, rpc.getAddress())), true, stateMachine);
-        feed = new LogFeedSource(stateMachine::getFeedHead, () -> Optional.of(log));
+        feed = new LogFeedSource(stateMachine, () -> Optional.of(log));
         await().atMost(Duration.ofMinutes(1)).until(log::isLeader);
     }
 

@@ -38,8 +38,8 @@ class SequencerTest {
         }
     };
 
-    private final Sequencer sequencer =
-            new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
+    private final Sequencer sequencer = new Sequencer(
+            new ShardId(100), "default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
 
     @BeforeEach
     void publishFirstCheckpoint() {
@@ -189,8 +189,8 @@ class SequencerTest {
     }
 
     private static int computeBucketChecksum(String... contents) {
-        var newSequencer =
-                new Sequencer("default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
+        var newSequencer = new Sequencer(
+                new ShardId(100), "default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
         return newSequencer.finishEntry(0, null).operations().stream()
                 .mapToInt(Operation::checksum)

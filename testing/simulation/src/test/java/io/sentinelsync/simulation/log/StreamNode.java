@@ -114,9 +114,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         stateMachine = addService(new StreamStateMachine(index, MAX_LOG_BYTES, flusher, this));
         publisher = addService(FeedServer.start(client, cluster.getRaftHost(), meters))
                 .addStream(
-                        STREAM_ID,
-                        defect.alterSource(
-                                new LogFeedSource(stateMachine::getFeedHead, () -> Optional.ofNullable(log))));
+                        STREAM_ID, defect.alterSource(new LogFeedSource(stateMachine, () -> Optional.ofNullable(log))));
         log = addService(placement.openLog(cluster.getRaftHost(), settings.nodeId(), stateMachine));
 
         subscriber = addService(new CheckingSubscriber(history, feeds, new StorageClient(client), new Random(seed)));
