@@ -165,7 +165,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Deploys the rule set {@code default} and waits until it is served. */
     public LocalCluster deployAndWait(String rulesText) {
-        int version = admin.deployRules("default", rulesText, Map.of())
+        return deployAndWait(rulesText, Map.of());
+    }
+
+    /** Like {@link #deployAndWait(String)}, with the {@code options} of {@link JsonAdminClient#deployRules}. */
+    public LocalCluster deployAndWait(String rulesText, Map<String, ?> options) {
+        int version = admin.deployRules("default", rulesText, options)
                 .required("version")
                 .asInt();
         // A change in place begins after the command returns, and the previous version keeps streaming until then.

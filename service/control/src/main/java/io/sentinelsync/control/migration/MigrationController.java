@@ -119,7 +119,7 @@ public final class MigrationController implements AutoCloseable {
 
     /** Returns 0 if the stream has no leader, which must not delay the rebuild after a loss. */
     private int readPublishedRevision(StreamRecord stream) {
-        return feeds.readLatestHead(stream.getOnlyShard())
+        return feeds.readLatestHead(stream)
                 .thenApply(head -> head.rules().published())
                 .exceptionally(failure -> 0)
                 .completeOnTimeout(0, 4 * TICK_MILLIS, TimeUnit.MILLISECONDS)

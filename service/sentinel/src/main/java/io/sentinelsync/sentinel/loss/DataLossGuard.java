@@ -12,13 +12,16 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.source.GrowthMeter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Makes a re-snapshot that a repair of the sentinel causes wait for an operator if it would remove most rows. A script can drop
@@ -155,8 +159,8 @@ public final class DataLossGuard {
     }
 
     /**
-     * Throws if {@code streamId} must not publish its re-snapshot now. Otherwise returns how many further documents the
-     * stream may lose before it needs another check. Blocks.
+     * Throws if {@code streamId} must not publish its re-snapshot now. Otherwise returns how many further documents each
+     * of its shards may lose before it needs another check. Blocks.
      */
     public long checkStream(StreamId streamId) {
         MetadataView latest = metadata.readLatest().join();
@@ -181,7 +185,7 @@ public final class DataLossGuard {
                 "A restore may be in progress: sourceCount=%s, replicatedCount=%s",
                 sourceCount,
                 replicatedCount);
-        return sourceCount - (replicatedCount + 1) / 2;
+        return (sourceCount - (replicatedCount + 1) / 2) / countShards(latest, streamId);
     }
 
     private boolean hasStoppedGrowing(
@@ -228,9 +232,7 @@ public final class DataLossGuard {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
         boolean isStored = counts.keySet().stream()
                 .allMatch(streamId -> stored.getCount(streamId) != 0
-                        && epoch.findFence(streamId.getOnlyShard())
-                                .filter(fence -> fence.ceiling() >= epoch.firstCounter() - 1)
-                                .isPresent());
+                        && hasFences(metadataView, streamId, fence -> fence.ceiling() >= epoch.firstCounter() - 1));
         if (epoch.installed() || isStored) {
             return epoch.epoch();
         }
@@ -240,7 +242,9 @@ public final class DataLossGuard {
         for (StreamId streamId : counts.keySet()) {
             documentCounts.put(streamId.toString(), counts.get(streamId));
             collections.putIfAbsent(streamId.toString(), currentCollections.get(streamId));
-            fenced = fenced.addFence(streamId.getOnlyShard());
+            for (ShardId shardId : StreamRecord.listShards(metadataView, streamId)) {
+                fenced = fenced.addFence(shardId);
+            }
         }
         changes.put(Baseline.KEY, new Baseline(documentCounts, collections));
         // A further epoch starts above the fences, and no stream accepts its events without having read them.
@@ -249,12 +253,26 @@ public final class DataLossGuard {
         return next.epoch();
     }
 
-    private static boolean isBaselineObsolete(MetadataView metadataView, StreamId streamId, long checkpointId) {
-        return Baseline.readFrom(metadataView).getCount(streamId) != 0
-                && SentinelEpoch.readFrom(metadataView)
-                        .findFence(streamId.getOnlyShard())
-                        .filter(fence -> checkpointId > fence.getMaxCheckpointId())
-                        .isPresent();
+    /** One shard can pass its fence while another still scans and needs the baseline, so only a common checkpoint ends it. */
+    private static boolean isBaselineObsolete(MetadataView metadataView, StreamId streamId, long shardCheckpointId) {
+        if (Baseline.readFrom(metadataView).getCount(streamId) == 0) {
+            return false;
+        }
+        long checkpointId = countShards(metadataView, streamId) == 1
+                ? shardCheckpointId
+                : RetainedCheckpoint.readFrom(metadataView, streamId).checkpointId();
+        return hasFences(metadataView, streamId, fence -> checkpointId > fence.getMaxCheckpointId());
+    }
+
+    /** Returns whether every shard of {@code streamId} has a fence that satisfies {@code condition}. */
+    private static boolean hasFences(MetadataView metadataView, StreamId streamId, Predicate<StreamFence> condition) {
+        SentinelEpoch epoch = SentinelEpoch.readFrom(metadataView);
+        return StreamRecord.listShards(metadataView, streamId).stream()
+                .allMatch(shardId -> epoch.findFence(shardId).filter(condition).isPresent());
+    }
+
+    private static int countShards(MetadataView metadataView, StreamId streamId) {
+        return StreamRecord.listShards(metadataView, streamId).size();
     }
 
     /** Returns the source's count, up to {@code replicatedCount}. If that is too low, it holds the streams and throws. */

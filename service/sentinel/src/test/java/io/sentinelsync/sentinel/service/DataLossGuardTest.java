@@ -10,6 +10,8 @@ import com.google.common.base.Ticker;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
@@ -18,6 +20,7 @@ import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
+import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.sentinel.identity.DatabaseCheck;
 import io.sentinelsync.sentinel.identity.OwnershipGuard;
 import io.sentinelsync.sentinel.loss.DataLossCheck;
@@ -58,6 +61,28 @@ class DataLossGuardTest {
         existingCollections = List.of("orders");
 
         assertThatCode(() -> guard.checkStream(STREAM_ID)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void keepsTheBaselineOfShardsUntilTheirCommonCheckpointPassesTheFences() {
+        DataLossGuard guard = startNode();
+        StreamRecord stream = new StreamRecord(STREAM_ID, "rules", 1, "", false).withShardCount(4);
+        metadata.update((metadataView, changes) -> changes.put(StreamRecord.TABLE.getKey(STREAM_ID), stream));
+        database.restoreSentinel(null);
+        long checkpointId = writeBump().getCheckpointId();
+        assertThat(SentinelEpoch.readFrom(metadata.getView()).fences())
+                .map(StreamFence::shardId)
+                .containsAll(stream.listShards());
+
+        guard.updateBaseline(STREAM_ID, checkpointId);
+        assertThat(guard.checkStream(STREAM_ID))
+                .as("spare documents of one shard")
+                .isEqualTo(50 / 4);
+
+        metadata.update((metadataView, changes) ->
+                RetainedCheckpoint.readFrom(metadataView, STREAM_ID).raiseTo(checkpointId, changes));
+        guard.updateBaseline(STREAM_ID, checkpointId);
+        assertThat(guard.checkStream(STREAM_ID)).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

@@ -72,6 +72,7 @@ abstract class FaultClusterFixture {
 
     LocalCluster cluster;
     SimulatorControl simulator;
+    MongoClient sourceClient;
     MongoDatabase database;
     MongoCollection<Document> notes;
     RecordingClient syncClient;
@@ -84,7 +85,7 @@ abstract class FaultClusterFixture {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final AtomicInteger requestCount = new AtomicInteger();
     private ClusterDescriptor descriptor;
-    private MongoClient sourceClient;
+
     private long initialResnapshotCount;
 
     FaultClusterFixture(int nodeCount) {
@@ -101,7 +102,7 @@ abstract class FaultClusterFixture {
         database = sourceClient.getDatabase(descriptor.database());
         notes = database.getCollection("notes");
         writeNote("edited", "initial");
-        cluster.deployAndWait(RULES);
+        deployInitialRules();
     }
 
     @BeforeEach
@@ -127,6 +128,10 @@ abstract class FaultClusterFixture {
 
     LocalClusterSettings createSettings(Path directory) throws IOException {
         return new LocalClusterSettings(directory).setNodeCount(nodeCount).setSourceNodes(1, 1);
+    }
+
+    void deployInitialRules() {
+        cluster.deployAndWait(RULES);
     }
 
     RecordingClient connectClient() {

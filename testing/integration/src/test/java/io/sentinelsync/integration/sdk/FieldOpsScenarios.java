@@ -35,6 +35,10 @@ abstract class FieldOpsScenarios {
 
     abstract void configureSource(LocalClusterSettings settings, Path directory) throws IOException;
 
+    Map<String, ?> getDeployOptions() {
+        return Map.of();
+    }
+
     @BeforeAll
     void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         Path clusterDirectory = directory.resolve("cluster");
@@ -43,7 +47,7 @@ abstract class FieldOpsScenarios {
         cluster = LocalCluster.start(settings);
         example = new FieldOpsExample(cluster, clusterDirectory);
         example.seedSource();
-        cluster.deployAndWait(FieldOpsExample.readRules());
+        cluster.deployAndWait(FieldOpsExample.readRules(), getDeployOptions());
     }
 
     @AfterEach
