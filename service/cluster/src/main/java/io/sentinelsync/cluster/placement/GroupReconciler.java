@@ -120,9 +120,9 @@ final class GroupReconciler {
         MetadataKey<StreamPlacement> key = StreamPlacement.TABLE.getKey(placement.shardId());
         if (log.isLost() && !placement.logLost()) {
             return replaceRecord(key, placement, placement.withLogLost())
-                    .thenRun(() -> events.recordEvent(
+                    .thenRun(() -> events.recordShardEvent(
                             ClusterError.STREAM_LOG_LOST,
-                            placement.shardId().getStreamId(),
+                            placement.shardId(),
                             "Every member has lost the stream's log, so the stream must be rebuilt."));
         }
         Optional<CompletableFuture<?>> voterChange =

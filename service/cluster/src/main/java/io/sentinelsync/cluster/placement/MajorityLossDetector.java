@@ -63,9 +63,9 @@ final class MajorityLossDetector {
                 })
                 .thenRun(() -> {
                     if (isMarked.get()) {
-                        events.recordEvent(
+                        events.recordShardEvent(
                                 ClusterError.STREAM_LOG_LOST,
-                                shardId.getStreamId(),
+                                shardId,
                                 "At least half of the voters of the stream's log failed and were removed, so the stream must be rebuilt.");
                     }
                 });

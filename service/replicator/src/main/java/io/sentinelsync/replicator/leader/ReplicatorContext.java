@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.core.DiskBudget;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
@@ -30,6 +31,10 @@ public record ReplicatorContext(
         NodeResources resources,
         ScanService scans,
         ReplicatorSettings settings) {
+
+    public void recordEvent(ShardId shardId, Reason event) {
+        events.recordShardEvent(event.toErrorCode(), shardId, event.message());
+    }
 
     public void recordEvent(StreamId streamId, Reason event) {
         events.recordEvent(event.toErrorCode(), streamId, event.message());

@@ -264,7 +264,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     @Override
     public void recordEvent(Reason event) {
-        context.recordEvent(shardId.getStreamId(), event);
+        context.recordEvent(shardId, event);
     }
 
     @Override

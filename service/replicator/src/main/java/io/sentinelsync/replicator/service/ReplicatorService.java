@@ -266,7 +266,7 @@ public final class ReplicatorService implements AutoCloseable {
         String message =
                 "The document index on node %s failed a checksum and is rebuilt. Remedy: check the node's disk."
                         .formatted(cluster.nodeId());
-        context.recordEvent(shardId.getStreamId(), Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
+        context.recordEvent(shardId, Reason.of(ReplicatorError.DOCUMENT_INDEX_CORRUPTED, message));
     }
 
     private void deleteMember(ShardId shardId) {

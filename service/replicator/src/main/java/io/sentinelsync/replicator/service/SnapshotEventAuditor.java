@@ -65,8 +65,7 @@ final class SnapshotEventAuditor {
         if (!hasAudited) {
             step = cluster.metadata().readLatest().thenAccept(metadata -> {
                 listMissingEvents(metadata)
-                        .forEach(event ->
-                                events.recordEvent(event.toErrorCode(), shardId.getStreamId(), event.message()));
+                        .forEach(event -> events.recordShardEvent(event.toErrorCode(), shardId, event.message()));
                 hasAudited = true;
             });
         } else if (!findCoverage(cluster.metadata().getView()).equals(Optional.of(coverage))) {
@@ -112,10 +111,11 @@ final class SnapshotEventAuditor {
                         initial.state() == StreamState.STREAMING ? "has ended" : "continues"));
     }
 
-    /** Returns the codes of the stream's events, except those that this leader has recorded. */
+    /** Returns the codes of the shard's events, except those that this leader has recorded. */
     private List<String> listEarlierCodes(MetadataView metadata) {
         return metadata.list(ClusterEvent.TABLE).stream()
-                .filter(event -> shardId.getStreamId().equals(event.streamId()))
+                .filter(event -> shardId.getStreamId().equals(event.streamId())
+                        && event.message().startsWith(EventLog.formatShardPrefix(shardId)))
                 .filter(event ->
                         !event.nodeId().equals(cluster.nodeId()) || event.time().isBefore(startTime))
                 .map(ClusterEvent::code)
