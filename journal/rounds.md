@@ -51,10 +51,14 @@ With both changes, 100 collections, twelve streams and 20 edits a second, on thr
 | 0.5.0, measured on another day | 2,290 | Not recorded | 4.7 | 117 / 310 |
 | Rounds | 363 | 80 | 2.3 | 33 / 105 |
 
-## Not built
+## The listing beside the bump
 
-Each step of a round costs the simulator a no-op commit, and its union reads the collections one after another. The listing could run beside the bump, with its result sent to the leaders by RPC. That is safe,
-because the listing only has to follow the key queries, and it would remove one of the three sequential commands. It needs a further message and a wait for it, and its gain is not measured.
+The listing only has to follow the key queries, so it now runs beside the bump. Its result cannot be in the sentinel then, and the writer sends it to the leaders' nodes once the bump is acknowledged.
+A leader holds a batch until the report of its last bump with requests has arrived, so `RoundTracker` sees the same sequence as before. Letting the protocol accept a late result instead would have
+published that bump's checkpoint before a report of a dropped collection.
+
+A build that ignored the listing's result bounded the gain, in one pair of runs on a busy machine: a median of 16.0 ms against 18.9, and a mean of 5.6 ms against 8.7 for the stage `round`.
+The cost is one message for each bump and node with a leader. The wait of 50 ms is about the p99 of a whole round on a busy machine, and is not tuned.
 
 ## Tests
 

@@ -19,6 +19,11 @@ public interface SentinelClient {
     /** Replaces the stream's expectation at the writer and at the standby. Needs feature level 6. */
     default void registerExpectation(Registration registration) {}
 
+    /** Returns what the writers have reported to this node of their rounds. */
+    default RoundReports getRoundReports() {
+        throw new UnsupportedOperationException("This client has no rounds.");
+    }
+
     /** Requests a bump with {@link Stamp.CheckpointRequest#createRoundRequest}, after a round for the stream's expectation. */
     default void requestRound(ShardId shardId, long nonce) {}
 

@@ -9,7 +9,6 @@ import io.sentinelsync.sentinel.ParsedSentinel.Malformed;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
 import io.sentinelsync.source.RawBson;
-import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.source.SentinelStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,16 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param counter rises by one with each bump, which shows that no event is missing
  * @param offset what checkpoint IDs add to {@code counter}. It rises when they must pass a {@link StreamFence}
- * @param round what the round before this bump has read, or an empty result
  */
 public record SentinelDocument(
-        long epoch,
-        long counter,
-        long offset,
-        long nonce,
-        List<Barrier> barriers,
-        List<CheckpointRequest> requests,
-        RoundResult round)
+        long epoch, long counter, long offset, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests)
         implements ParsedSentinel {
     /** Absent until the first fence of an epoch. */
     public static final String OFFSET_FIELD = "offset";
@@ -49,16 +41,6 @@ public record SentinelDocument(
     public SentinelDocument(
             long epoch, long counter, long nonce, List<Barrier> barriers, List<CheckpointRequest> requests) {
         this(epoch, counter, 0, nonce, barriers, requests);
-    }
-
-    public SentinelDocument(
-            long epoch,
-            long counter,
-            long offset,
-            long nonce,
-            List<Barrier> barriers,
-            List<CheckpointRequest> requests) {
-        this(epoch, counter, offset, nonce, barriers, requests, RoundResult.EMPTY);
     }
 
     /** Parses a post-image or a read of the sentinel; null means that it does not exist. */
@@ -93,8 +75,7 @@ public record SentinelDocument(
                     offset,
                     readInteger(document, "nonce"),
                     readList(document, "barriers", SentinelDocument::readBarrier),
-                    readList(document, "requests", SentinelDocument::readRequest),
-                    RoundResult.parse(document));
+                    readList(document, "requests", SentinelDocument::readRequest));
         } catch (BSONException | IllegalArgumentException e) {
             return new Malformed(epoch, "The sentinel document is malformed: %s.".formatted(e.getMessage()));
         }
@@ -141,7 +122,7 @@ public record SentinelDocument(
         document.putAll(encodeBumpFields(
                 nonce,
                 Stream.<Stamp>concat(barriers.stream(), requests.stream()).toList()));
-        return round.isEmpty() ? document : round.addTo(document);
+        return document;
     }
 
     /** Returns the BSON that {@link #parse} reads. */

@@ -33,7 +33,7 @@ public final class RoundRunner {
         /** Returns those of {@code keys}, by collection, that exist. */
         CompletableFuture<SetMultimap<String, DocumentKey>> findKeys(SetMultimap<String, DocumentKey> keys);
 
-        /** Returns the identities of the database's collections by name, and fails unless the source has one shard. */
+        /** Returns the identities of the database's collections by name, and fails unless the source has one shard and the connection is still that of the key queries. */
         CompletableFuture<Map<String, String>> listCollections();
 
         /** Makes {@code wait} fail unless it completes within the time for which one read may delay a bump. */
@@ -43,13 +43,13 @@ public final class RoundRunner {
     private final Multiset<String> overdueCollections = ConcurrentHashMultiset.create();
     private final AtomicInteger overdueListingCount = new AtomicInteger();
 
-    /** The result completes within two deadlines, and never with a failure. */
-    public CompletableFuture<RoundResult> runRound(RoundRequest request, Reads reads) {
+    /** Completes when the key queries have ended, within one deadline and never with a failure. The listing then runs beside the bump. */
+    public CompletableFuture<Round> startRound(RoundRequest request, Reads reads, Object connection) {
         List<CatalogExpectation> readable = request.awaited().stream()
                 .filter(expectation -> expectation.getKeys().keySet().stream().noneMatch(overdueCollections::contains))
                 .toList();
         if (readable.isEmpty() || overdueListingCount.get() > 0) {
-            return CompletableFuture.completedFuture(RoundResult.EMPTY);
+            return CompletableFuture.completedFuture(Round.NONE);
         }
         SetMultimap<String, DocumentKey> keys = TreeMultimap.create();
         readable.forEach(expectation -> expectation.getKeys().forEach(keys::put));
@@ -63,13 +63,16 @@ public final class RoundRunner {
                     .exceptionally(failure -> TreeMultimap.create()));
         }
         return Futures.collectResults(queries.stream())
-                .thenCompose(replies -> limitWait(
-                                reads.listCollections(),
-                                reads,
-                                overdueListingCount::incrementAndGet,
-                                overdueListingCount::decrementAndGet)
-                        .thenApply(listing -> compareExpectations(request, replies, listing)))
-                .exceptionally(failure -> RoundResult.EMPTY);
+                .thenApply(replies -> new Round(
+                        limitWait(
+                                        reads.listCollections(),
+                                        reads,
+                                        overdueListingCount::incrementAndGet,
+                                        overdueListingCount::decrementAndGet)
+                                .thenApply(listing -> compareExpectations(request, replies, listing))
+                                .exceptionally(failure -> RoundResult.EMPTY),
+                        connection))
+                .exceptionally(failure -> Round.NONE);
     }
 
     /** If {@code read} misses its deadline, runs {@code onOverdue}, and then {@code onEnd} once the read ends. */

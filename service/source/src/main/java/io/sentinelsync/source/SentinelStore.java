@@ -71,11 +71,11 @@ public interface SentinelStore {
      * that reports every change reads nothing.
      */
     default CompletableFuture<Round> startRound(RoundRequest request) {
-        return CompletableFuture.completedFuture(new Round(RoundResult.EMPTY, this));
+        return CompletableFuture.completedFuture(Round.NONE);
     }
 
     /**
-     * Like {@link #bumpSentinel}, and also writes the result of {@code round}. It omits that result unless the bump goes to
+     * Like {@link #bumpSentinel}, after {@code round}. It discards that round's result unless the bump goes to
      * the server that the round has read, with no reconnection since, because another server can have had later writes.
      */
     default OptionalLong bumpAfterRound(

@@ -11,9 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonInt64;
 import org.junit.jupiter.api.Test;
 
 class RoundRunnerTest {
@@ -88,8 +86,9 @@ class RoundRunnerTest {
 
     @Test
     void reportsReplacedCollectionOfStreamWithoutRequests() {
-        CompletableFuture<RoundResult> result =
-                runner.runRound(new RoundRequest(List.of(ORDERS), List.of(PARTS)), reads);
+        CompletableFuture<RoundResult> result = runner.startRound(
+                        new RoundRequest(List.of(ORDERS), List.of(PARTS)), reads, "connection")
+                .thenCompose(Round::getResult);
 
         reads.returnKey("orders");
         reads.listing.complete(Map.of("orders", "uuid", "parts", "other"));
@@ -142,18 +141,20 @@ class RoundRunnerTest {
     }
 
     @Test
-    void ignoresResultThatEarlierBumpLeftInSentinel() {
-        var result = new RoundResult(Set.of(1L, -2L), Set.of(3L));
-        BsonDocument sentinel = result.addTo(new BsonDocument(SentinelStore.NONCE_FIELD, new BsonInt64(7)));
-        assertThat(RoundResult.parse(sentinel)).isEqualTo(result);
+    void releasesBumpWhileListingRuns() {
+        CompletableFuture<Round> round =
+                runner.startRound(new RoundRequest(List.of(ORDERS), List.of()), reads, "connection");
+        assertThat(round).isNotDone();
 
-        sentinel.put(SentinelStore.NONCE_FIELD, new BsonInt64(8));
+        reads.returnKey("orders");
 
-        assertThat(RoundResult.parse(sentinel)).isEqualTo(RoundResult.EMPTY);
+        assertThat(round).isCompleted();
+        assertThat(round.join().getResult()).isNotDone();
     }
 
     private CompletableFuture<RoundResult> runRound(ManualReads roundReads) {
-        return runner.runRound(new RoundRequest(List.of(ORDERS, PARTS), List.of()), roundReads);
+        return runner.startRound(new RoundRequest(List.of(ORDERS, PARTS), List.of()), roundReads, "connection")
+                .thenCompose(Round::getResult);
     }
 
     private static RoundResult createResult(Set<Long> heldHashes) {

@@ -47,7 +47,6 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
-import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.storage.placement.ResumeFloor;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -61,7 +60,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -166,13 +164,7 @@ class StoredEncodingTest {
                 Map.of("jobs", "uuid"),
                 Map.of("jobs", DocumentKey.fromBsonValue(new BsonInt32(1))));
         var sentinel = new SentinelDocument(
-                1,
-                2,
-                0,
-                3,
-                List.of(),
-                List.of(Stamp.CheckpointRequest.createRoundRequest(new ShardId(4), 5)),
-                new RoundResult(Set.of(expectation.getHash()), Set.of(6L)));
+                1, 2, 0, 3, List.of(), List.of(Stamp.CheckpointRequest.createRoundRequest(new ShardId(4), 5)));
         var writer = new BinaryWriter();
         expectation.writeTo(writer);
 

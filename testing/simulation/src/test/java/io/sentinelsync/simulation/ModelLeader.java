@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import com.google.common.collect.ContiguousSet;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
@@ -10,6 +11,7 @@ import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.leader.ProtocolDriver;
+import io.sentinelsync.replicator.leader.RoundAwaitingCursor;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
@@ -22,6 +24,8 @@ import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReport;
+import io.sentinelsync.sentinel.RoundReports;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CatalogExpectation;
@@ -62,6 +66,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     private final ModelProcess process;
     private final CursorRouter router;
     private final ScanClient scans;
+    private final RoundReports roundReports;
     private final DocumentEvaluator evaluator;
     private final Deque<Bytes> entriesInFlight = new ArrayDeque<>();
     private final List<Operation> withheldOperations = new ArrayList<>();
@@ -78,6 +83,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         this.simulation = simulation;
         this.stream = stream;
         loop = simulation.loop;
+        roundReports = new RoundReports(loop::scheduleTask);
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
         rules = stream.revisions.get(Math.max(
                 stream.oldestKnownRevision, stream.getProgress().rules().applied()));
@@ -147,7 +153,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                 router.openCursor(start),
                 (opened, nowNanos) -> {
                     protocol.onCursorOpened(cursorId, nowNanos);
-                    fetchBatch(cursorId, opened);
+                    fetchBatch(cursorId, new RoundAwaitingCursor(opened, roundReports));
                 },
                 (failure, nowNanos) -> protocol.onCursorFailed(cursorId, failure, nowNanos));
     }
@@ -200,8 +206,9 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     @Override
     public void registerExpectation(CatalogExpectation expectation) {
         registeredHashes.add(expectation.getHash());
+        roundReports.expectReports();
         lastRegistration = simulation.sendRegistration(
-                new Registration(stream.id.getOnlyShard(), Simulation.RULE_SET, expectation));
+                new Registration(process.getNodeId(), stream.id.getOnlyShard(), Simulation.RULE_SET, expectation));
     }
 
     @Override
@@ -356,9 +363,6 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                     if (simulation.defect == Defect.SCOPE_NAMES_OTHER_COLLECTION) {
                         events.replaceAll(ModelLeader::replaceScope);
                     }
-                    if (simulation.defect == Defect.UNSOUND_EXPECTATION_IS_ACCEPTED) {
-                        events.replaceAll(this::acceptEarlierExpectations);
-                    }
                     protocol.onEvents(cursorId, events, prefetch, nowNanos);
                     prefetch.close();
                     fetchBatch(cursorId, opened);
@@ -389,25 +393,20 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         }
     }
 
-    /** Makes a bump that lists any expectation of this leader appear to list the current one. */
-    private StreamEvent acceptEarlierExpectations(StreamEvent event) {
-        if (!(event instanceof StreamEvent.Sentinel sentinel)
-                || !(sentinel.content() instanceof SentinelDocument bump)
-                || Collections.disjoint(registeredHashes, bump.round().heldHashes())) {
-            return event;
+    @Override
+    public RoundResult findRoundResult(long bumpNonce) {
+        RoundResult result = roundReports.findResult(bumpNonce);
+        // The defect makes a report that lists any expectation of this leader appear to list the current one.
+        return simulation.defect == Defect.UNSOUND_EXPECTATION_IS_ACCEPTED
+                        && !Collections.disjoint(registeredHashes, result.heldHashes())
+                ? new RoundResult(ContiguousSet.closed(Long.MIN_VALUE, Long.MAX_VALUE), Set.of())
+                : result;
+    }
+
+    void receiveReport(NodeId recipient, RoundReport report) {
+        if (recipient.equals(process.getNodeId())) {
+            roundReports.addReport(report);
         }
-        var allHashes = new RoundResult(ContiguousSet.closed(Long.MIN_VALUE, Long.MAX_VALUE), Set.of());
-        return new StreamEvent.Sentinel(
-                sentinel.token(),
-                new SentinelDocument(
-                        bump.epoch(),
-                        bump.counter(),
-                        bump.offset(),
-                        bump.nonce(),
-                        bump.barriers(),
-                        bump.requests(),
-                        allHashes),
-                sentinel.knownEpoch());
     }
 
     private static StreamEvent replaceScope(StreamEvent event) {

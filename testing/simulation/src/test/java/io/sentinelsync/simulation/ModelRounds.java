@@ -7,15 +7,14 @@ import com.google.common.collect.TreeMultimap;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.RoundRequest;
-import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.source.RoundRunner;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import org.bson.BsonDocument;
 
 /** One writer's rounds: the production {@link RoundRunner}, with a delay before and after each read of the model source. */
 final class ModelRounds {
@@ -29,7 +28,7 @@ final class ModelRounds {
     private final ModelSource source;
     private final RoundRunner runner = new RoundRunner();
 
-    /** Runs when a round has ended, before its bump. */
+    /** Runs when a round's key queries have ended, before its bump. */
     Runnable afterRound = () -> {};
 
     int roundCount;
@@ -43,28 +42,33 @@ final class ModelRounds {
     CompletableFuture<Round> startRound(RoundRequest request) {
         roundCount++;
         if (!source.hasSilentChanges) {
-            return CompletableFuture.completedFuture(new Round(RoundResult.EMPTY, this));
+            return CompletableFuture.completedFuture(Round.NONE);
         }
         boolean isDeposed = source.frozenReadState != null || (source.maxReadLagCommits > 0 && loop.drawChance(0.1));
         Object connection = isDeposed ? DEPOSED_CONNECTION : source.getConnectionGeneration();
         ModelSource.Commit staleState = isDeposed ? source.drawRecentCommit(source.maxReadLagCommits) : null;
-        return runner.runRound(request, new Reads(staleState)).thenApply(result -> {
+        return runner.startRound(request, new Reads(staleState), connection).thenApply(round -> {
             afterRound.run();
-            return new Round(result, connection);
+            return round;
         });
     }
 
-    /** Returns the fields that a bump which the source applies now may write. */
-    BsonDocument addResult(Round round, BsonDocument fields) {
-        return round.connection().equals(source.getConnectionGeneration())
-                        || simulation.defect == Defect.ROUND_SURVIVES_RECONNECTION
-                ? round.result().addTo(fields)
-                : fields;
+    /** Call it when the source applies the bump of {@code round}. */
+    void checkConnection(Round round) {
+        if (!isCurrent(round.getConnection())) {
+            round.discardResult();
+        }
+    }
+
+    private boolean isCurrent(Object connection) {
+        return connection.equals(source.getConnectionGeneration())
+                || simulation.defect == Defect.ROUND_SURVIVES_RECONNECTION;
     }
 
     private final class Reads implements RoundRunner.Reads {
         private final ModelSource.Commit staleState;
         private final ModelSource.Commit stateAtStart = source.getLastCommit();
+        private final Object connectionAtStart = source.getConnectionGeneration();
 
         Reads(ModelSource.Commit staleState) {
             this.staleState = staleState;
@@ -94,6 +98,10 @@ final class ModelRounds {
         @Override
         public CompletableFuture<Map<String, String>> listCollections() {
             return readSource(state -> {
+                if (!isCurrent(connectionAtStart)) {
+                    throw new SourceException(
+                            SourceError.SOURCE_UNAVAILABLE, "The listing has used another connection.");
+                }
                 ModelSource.Commit listed = simulation.defect == Defect.ROUND_IS_NOT_ORDERED ? stateAtStart : state;
                 return Map.copyOf(Maps.transformValues(
                         listed.collections, stored -> source.reportsIdentities ? stored.identity() : ""));

@@ -112,9 +112,10 @@ final class ModelSentinelStore implements SentinelStore {
         try {
             return round == null
                     ? writeSource(loop::sendMessage, () -> applyBump(epoch, minCounter, ceiling, fields))
-                    : writeSource(
-                            checkedBumpSender,
-                            () -> applyBump(epoch, minCounter, ceiling, rounds.addResult(round, fields)));
+                    : writeSource(checkedBumpSender, () -> {
+                        rounds.checkConnection(round);
+                        return applyBump(epoch, minCounter, ceiling, fields);
+                    });
         } finally {
             unacknowledgedBump = null;
         }

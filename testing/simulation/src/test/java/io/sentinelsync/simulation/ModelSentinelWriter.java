@@ -2,13 +2,13 @@ package io.sentinelsync.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
 import io.sentinelsync.sentinel.protocol.RoundScheduler;
 import io.sentinelsync.sentinel.service.SimulatedUpdater;
-import io.sentinelsync.source.Round;
 import java.time.Duration;
 import java.util.List;
 
@@ -84,19 +84,22 @@ final class ModelSentinelWriter {
                     .getDelayNanos(loop.getNanos())
                     .ifPresent(delay -> loop.scheduleTask(Duration.ofNanos(delay), this::startBumpIfDue));
         } else {
-            loop.coroutines.startCoroutine(() -> attemptBump(bump.stamps(), bump.round()));
+            loop.coroutines.startCoroutine(() -> attemptBump(bump));
         }
     }
 
-    private void attemptBump(List<Stamp> stamps, Round round) {
+    private void attemptBump(RoundScheduler.Bump bump) {
         boolean isAcknowledged;
         try {
-            isAcknowledged = updater.writeBump(stamps, round);
+            isAcknowledged = updater.writeBump(bump.stamps(), bump.round());
         } catch (ServiceException e) {
             isAcknowledged = false;
         }
         if (isAcknowledged) {
-            completeBump(stamps);
+            Futures.onSuccess(
+                    updater.getLastReport(),
+                    report -> bump.recipients().forEach(node -> simulation.sendReport(node, report)));
+            completeBump(bump.stamps());
         } else {
             loop.scheduleTask(hasPreviousBumpFailed ? RETRY_DELAY : Duration.ZERO, this::failBump);
         }

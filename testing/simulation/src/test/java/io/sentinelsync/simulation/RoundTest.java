@@ -3,7 +3,9 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -106,8 +108,8 @@ class RoundTest extends ScenarioTestBase {
         simulation.moveCollectionSilently(PARTS, null);
 
         stream.requestCheckpoint();
-        simulation.runUntil(() -> !readSentinel().round().replacedHashes().isEmpty());
-        long roundCheckpointId = readSentinel().getCheckpointId();
+        waitForReportOfReplacement();
+        long roundCheckpointId = CheckpointIds.fromCounter(simulation.lastReport.counter());
         putDocuments(ORDERS, 0, 1);
         loop.runFor(Duration.ofSeconds(1));
 
@@ -123,7 +125,7 @@ class RoundTest extends ScenarioTestBase {
         loop.runFor(Duration.ofMillis(100));
         source.reportsIdentities = false;
         long nonce = stream.requestCheckpoint();
-        simulation.runUntil(() -> !readSentinel().round().replacedHashes().isEmpty());
+        waitForReportOfReplacement();
         source.reportsIdentities = true;
         loop.runFor(Duration.ofMillis(100));
         assertThat(stream.checker.isAnswered(nonce)).isFalse();
@@ -140,7 +142,10 @@ class RoundTest extends ScenarioTestBase {
         List<Runnable> slowBumps = new ArrayList<>();
         writerStore.checkedBumpSender = slowBumps::add;
         stream.requestCheckpoint();
-        simulation.runUntil(() -> !slowBumps.isEmpty());
+        var readCount = new AtomicInteger();
+        source.beforeCheck = readCount::incrementAndGet;
+        // The second read is the listing.
+        simulation.runUntil(() -> !slowBumps.isEmpty() && readCount.get() == 2);
         writerStore.checkedBumpSender = loop::sendMessage;
 
         // Only the slow bump's round has succeeded, and it precedes the truncation.
@@ -153,12 +158,27 @@ class RoundTest extends ScenarioTestBase {
         simulation.writers.get(1).submitStamp(request);
         simulation.runUntil(() -> readSentinel().requests().contains(request));
         slowBumps.get(0).run();
-        assertThat(readSentinel().round().heldHashes()).isNotEmpty();
+        SentinelId slowBump = readSentinel().getId();
+        simulation.runUntil(() -> simulation.lastReport != null && simulation.lastReport.nonce() == slowBump.nonce());
+        assertThat(simulation.lastReport.result().heldHashes()).isNotEmpty();
         loop.runFor(Duration.ofSeconds(1));
 
         assertThat(stream.checker.isAnswered(nonce)).isFalse();
         source.beforeCheck = () -> {};
         simulation.awaitConvergence();
+    }
+
+    @Test
+    void answersByOwnCheckWhileReportsAreLost() {
+        simulation.dropsReports = true;
+        int checkCount = countChecks();
+        long nonce = stream.requestCheckpoint();
+
+        assertThat(loop.runUntil(() -> stream.checker.isAnswered(nonce), Duration.ofMillis(500)))
+                .isTrue();
+        assertThat(countChecks()).isGreaterThan(checkCount);
+        simulation.truncateCollection(PARTS);
+        assertAnswerEqualsSource();
     }
 
     @Test
@@ -208,6 +228,11 @@ class RoundTest extends ScenarioTestBase {
         };
 
         assertAnswerEqualsSource();
+    }
+
+    private void waitForReportOfReplacement() {
+        simulation.runUntil(() -> simulation.lastReport != null
+                && !simulation.lastReport.result().replacedHashes().isEmpty());
     }
 
     private SentinelDocument readSentinel() {

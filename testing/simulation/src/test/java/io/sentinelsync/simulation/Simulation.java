@@ -7,6 +7,7 @@ import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.scan.WorkerLimits;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
@@ -64,6 +65,8 @@ final class Simulation {
     boolean hasFeatureLevel6 = true;
     boolean waitsForReloads = true;
     boolean dropsStamps;
+    boolean dropsReports;
+    RoundReport lastReport;
     long checkpointLowerBound;
     Defect defect;
 
@@ -150,6 +153,14 @@ final class Simulation {
         if (!dropsStamps && !drawMessageFault()) {
             ModelSentinelWriter writer = writers.get(drawMessageFault() ? 1 : 0);
             loop.sendMessage(() -> writer.submitStamp(stamp));
+        }
+    }
+
+    /** A faulty report is lost. Any report can arrive after its bump's event, or after later reports. */
+    void sendReport(NodeId recipient, RoundReport report) {
+        lastReport = report;
+        if (!dropsReports && !drawMessageFault()) {
+            loop.sendMessage(() -> streams.forEach(stream -> stream.getLeader().receiveReport(recipient, report)));
         }
     }
 

@@ -12,7 +12,6 @@ import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.RoundRequest;
 import io.sentinelsync.source.RoundResult;
@@ -86,7 +85,7 @@ class CatalogRoundTest {
         Round round = source.startRound(new RoundRequest(List.of(expectation, unaffected), List.of()))
                 .join();
 
-        assertThat(round.result()).isEqualTo(new RoundResult(Set.of(unaffected.getHash()), Set.of()));
+        assertThat(round.getResult().join()).isEqualTo(new RoundResult(Set.of(unaffected.getHash()), Set.of()));
         assertThat(source.checkCatalog(FILTER, keys).collectionsWithoutKey())
                 .containsExactlyInAnyOrder("part_3", "part_9");
     }
@@ -95,14 +94,14 @@ class CatalogRoundTest {
     void reportsDroppedCollection() {
         simulator.getCollection("part_0").drop();
 
-        assertThat(runRound().result()).isEqualTo(new RoundResult(Set.of(), Set.of(expectation.getHash())));
+        assertThat(runRound().getResult().join()).isEqualTo(new RoundResult(Set.of(), Set.of(expectation.getHash())));
     }
 
     @Test
     void listsNothingOnceSourceHasSecondShard() {
         simulator.injectFault(new Fault.ReportSharded(false, TIMEOUT));
 
-        assertThat(runRound().result()).isEqualTo(RoundResult.EMPTY);
+        assertThat(runRound().getResult().join()).isEqualTo(RoundResult.EMPTY);
         assertThatThrownBy(() -> source.checkCatalog(FILTER, keys))
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SHARDED");
     }
@@ -111,7 +110,7 @@ class CatalogRoundTest {
     void listsNothingOnceCollectionHasShardKey() {
         simulator.injectFault(new Fault.ReportShardKey("part_1", TIMEOUT));
 
-        assertThat(runRound().result().heldHashes()).isEmpty();
+        assertThat(runRound().getResult().join().heldHashes()).isEmpty();
     }
 
     /** Each poll sends listShards, which the source refuses. A bump that then avoided that server would lose its round. */
@@ -123,10 +122,10 @@ class CatalogRoundTest {
                 source.listCollections(FILTER);
             }
             // Only a round that has opened a further socket may be omitted.
-            if (writeBump(round).isEmpty()) {
-                assertThat(runRound().connection())
+            if (writeBump(round).equals(RoundResult.EMPTY)) {
+                assertThat(runRound().getConnection())
                         .extracting("server")
-                        .isEqualTo(assertThat(round.connection())
+                        .isEqualTo(assertThat(round.getConnection())
                                 .extracting("server")
                                 .actual());
             }
@@ -136,7 +135,7 @@ class CatalogRoundTest {
     @Test
     void omitsResultFromBumpAfterReconnection() {
         Round round = runRound();
-        assertThat(round.result().heldHashes()).isNotEmpty();
+        assertThat(round.getResult().join().heldHashes()).isNotEmpty();
         simulator.injectFault(new Fault.DropAcknowledgements(1, TIMEOUT));
         assertThatThrownBy(() -> writeBump(round)).isInstanceOf(SourceException.class);
         simulator.getControl().clearFaults();
@@ -161,7 +160,7 @@ class CatalogRoundTest {
         var fields = new BsonDocument(SentinelStore.NONCE_FIELD, new BsonInt64(++lastNonce));
         assertThat(source.bumpAfterRound(round, 1, 1, Long.MAX_VALUE, fields, () -> true))
                 .isPresent();
-        return RoundResult.parse(RawBson.wrapDocument(source.readSentinel()));
+        return round.getResult().join();
     }
 
     private static void truncateCollection(String name) {

@@ -78,7 +78,8 @@ final class ChangeFetcher implements Runnable {
     /** Returns when stopped, and throws when the cursor fails. */
     @Override
     public void run() {
-        try (AsyncCursor cursor = router.openCursor(resumePoint).join()) {
+        try (AsyncCursor cursor =
+                new RoundAwaitingCursor(router.openCursor(resumePoint).join(), leader.getRoundReports())) {
             // A cursor on the spools spaces its replies by itself.
             boolean isDirect = !router.usesSpools();
             leader.callProtocol((protocol, nowNanos) -> protocol.onCursorOpened(cursorId, nowNanos));

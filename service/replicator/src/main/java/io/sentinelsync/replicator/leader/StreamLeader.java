@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.leader;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.micrometer.core.instrument.Counter;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
@@ -27,9 +28,11 @@ import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReports;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.stream.ObservedRequest;
 import java.security.SecureRandom;
 import java.util.List;
@@ -63,6 +66,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     private final StreamSource source;
     private final CursorRouter router;
     private final ScanClient scans;
+    private final Counter roundResults;
     private final ReplicatedLog log;
     private final StreamStateMachine stateMachine;
     private final ScheduledExecutorService executor;
@@ -101,6 +105,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         this.stateMachine = stateMachine;
         this.executor = executor;
         router = source.createRouter();
+        roundResults = context.meters().counter("sentinelsync.replicator.round.results");
         scans = new ScanClient(source.getStreamRules().id(), shardId, context.scans());
         this.shardId = shardId;
         ruleSet = stream.ruleSet();
@@ -197,7 +202,21 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     @Override
     public void registerExpectation(CatalogExpectation expectation) {
-        context.sentinel().registerExpectation(new Registration(shardId, ruleSet, expectation));
+        context.sentinel()
+                .registerExpectation(new Registration(context.cluster().nodeId(), shardId, ruleSet, expectation));
+    }
+
+    @Override
+    public RoundResult findRoundResult(long bumpNonce) {
+        RoundResult result = getRoundReports().findResult(bumpNonce);
+        if (!result.heldHashes().isEmpty()) {
+            roundResults.increment();
+        }
+        return result;
+    }
+
+    RoundReports getRoundReports() {
+        return context.sentinel().getRoundReports();
     }
 
     @Override

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's side of the sentinel writer's rounds (I13). It registers the stream's expectation, and verifies a bump's own
- * checkpoint requests if that bump lists the expectation that the stream has <em>at that event</em>.
+ * checkpoint requests if the report of that bump lists the expectation that the stream has <em>at that event</em>.
  *
  * <p>Those requests arrived before the round. If an earlier truncation had left keys in the index, the {@link ReferenceKey} would
  * be one of them. The round can find it only if it was inserted again, and that insert precedes the bump and starts a rescan.
  * A drop or rename shows in the round's listing. The round proves nothing for the requests of other bumps, because another
  * writer's bump can lie between the round and its own bump.
  *
- * <p>If a bump does not list the expectation, the stream registers it again and asks for a further round. That round follows
+ * <p>If a report is missing or does not list the expectation, the stream registers it again and asks for a further round. That round follows
  * all requests that the stream has received, and its bump is their barrier. If it fails too, {@link AnswerGate} reads the source itself.
  */
 final class RoundTracker {
@@ -67,7 +67,7 @@ final class RoundTracker {
 
     /** Reports the sentinel event that the sequencer has just applied. Returns whether its round found a replaced collection. */
     boolean observeSentinel(SentinelDocument sentinel) {
-        RoundResult result = sentinel.round();
+        RoundResult result = effects.findRoundResult(sentinel.nonce());
         if (!pendingRounds.isEmpty()) {
             sentinel.requests().stream()
                     .filter(Stamp.CheckpointRequest::isRoundRequest)

@@ -9,6 +9,7 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.stream.ObservedRequest;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,9 @@ public interface StreamEffects {
 
     /** Sends the stream's expectation to the sentinel writer. Needs feature level 6. */
     void registerExpectation(CatalogExpectation expectation);
+
+    /** Returns what the writer has reported of the round of the bump with {@code bumpNonce}, or an empty result. */
+    RoundResult findRoundResult(long bumpNonce);
 
     /** Requests a bump that carries {@code nonce} and follows a round for the registered expectation. */
     void requestRound(long nonce);

@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.protocol;
 
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
@@ -15,7 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a round before each bump with checkpoint requests. A bump carries a round's result only if all its requests arrived
+ * Puts a round before each bump with checkpoint requests. A bump gets a round's result only if all its requests arrived
  * before that round started (I13), so later requests wait for the next round. Barriers wait for none.
  *
  * <p>Rounds overlap each other and the bump in flight, so a request rarely waits for its round to start. Each round covers all
@@ -34,8 +35,8 @@ public final class RoundScheduler {
     /** A round for the requests through the sequence number {@code lastSequence}. */
     public record StartedRound(RoundRequest request, long lastSequence) {}
 
-    /** The stamps of one bump, and the round that followed all its checkpoint requests. */
-    public record Bump(List<Stamp> stamps, @Nullable Round round) {}
+    /** The stamps of one bump, the round that followed all its checkpoint requests, and the nodes that await its report. */
+    public record Bump(List<Stamp> stamps, @Nullable Round round, List<NodeId> recipients) {}
 
     private record Entry(Registration registration, long receivedNanos) {}
 
@@ -111,7 +112,7 @@ public final class RoundScheduler {
             return false;
         }
         finishedSequence = started.lastSequence();
-        lastRound = round == null || round.result().isEmpty() ? null : round;
+        lastRound = Round.NONE.equals(round) ? null : round;
         bumps.holdRequestsAfter(finishedSequence);
         return true;
     }
@@ -123,6 +124,15 @@ public final class RoundScheduler {
             return null;
         }
         countSinceBump = 0;
-        return new Bump(stamps, stamps.stream().anyMatch(Stamp.CheckpointRequest.class::isInstance) ? lastRound : null);
+        if (stamps.stream().noneMatch(Stamp.CheckpointRequest.class::isInstance)) {
+            return new Bump(stamps, null, List.of());
+        }
+        return new Bump(
+                stamps,
+                lastRound,
+                entries.values().stream()
+                        .map(entry -> entry.registration().leader())
+                        .distinct()
+                        .toList());
     }
 }

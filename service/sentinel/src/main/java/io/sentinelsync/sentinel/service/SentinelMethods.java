@@ -3,16 +3,20 @@ package io.sentinelsync.sentinel.service;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
 import io.sentinelsync.source.CatalogExpectation;
+import io.sentinelsync.source.RoundResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /** The RPC methods of the sentinel writer. */
 final class SentinelMethods {
@@ -41,6 +45,13 @@ final class SentinelMethods {
             new Codec<>(SentinelMethods::writeRegistration, SentinelMethods::readRegistration),
             RpcMethod.ACKNOWLEDGEMENT);
 
+    /** Goes from a writer to each node with a registration, after each bump with checkpoint requests. */
+    static final RpcMethod<RoundReport, Boolean> REPORT_ROUND = new RpcMethod<>(
+            "sentinel.reportRound",
+            TrafficClass.CONTROL,
+            new Codec<>(SentinelMethods::writeReport, SentinelMethods::readReport),
+            RpcMethod.ACKNOWLEDGEMENT);
+
     /** Returns whether the node can write to the source. */
     static final RpcMethod<Boolean, Boolean> HEARTBEAT = new RpcMethod<>(
             "sentinel.heartbeat", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
@@ -62,8 +73,27 @@ final class SentinelMethods {
                 : new CheckpointRequest(reader.readString(), reader.readLong(), reader.readLong());
     }
 
+    private static void writeReport(RoundReport report, BinaryWriter writer) {
+        writer.writeByte(FORMAT_VERSION).writeLong(report.counter()).writeLong(report.nonce());
+        for (Set<Long> hashes :
+                List.of(report.result().heldHashes(), report.result().replacedHashes())) {
+            writer.writeList(List.copyOf(hashes), (hash, output) -> output.writeLong(hash));
+        }
+    }
+
+    private static RoundReport readReport(BinaryReader reader) {
+        reader.checkVersion("round report", FORMAT_VERSION);
+        return new RoundReport(
+                reader.readLong(),
+                reader.readLong(),
+                new RoundResult(
+                        Set.copyOf(reader.readList(BinaryReader::readLong)),
+                        Set.copyOf(reader.readList(BinaryReader::readLong))));
+    }
+
     private static void writeRegistration(Registration registration, BinaryWriter writer) {
         writer.writeByte(FORMAT_VERSION)
+                .writeString(registration.leader().value())
                 .writeLong(registration.shardId().value())
                 .writeString(registration.ruleSet());
         registration.expectation().writeTo(writer);
@@ -72,6 +102,9 @@ final class SentinelMethods {
     private static Registration readRegistration(BinaryReader reader) {
         reader.checkVersion("expectation", FORMAT_VERSION);
         return new Registration(
-                new ShardId(reader.readLong()), reader.readString(), CatalogExpectation.readFrom(reader));
+                new NodeId(reader.readString()),
+                new ShardId(reader.readLong()),
+                reader.readString(),
+                CatalogExpectation.readFrom(reader));
     }
 }

@@ -25,6 +25,8 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReport;
+import io.sentinelsync.sentinel.RoundReports;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -85,6 +87,9 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     private final SentinelWriter standby;
     private final DeliveryTimer deliveryTimer;
     private final GenerationPublisher generations;
+    private final RoundReports roundReports = new RoundReports(
+            (delay, task) -> CompletableFuture.delayedExecutor(delay.toNanos(), NANOSECONDS, Runnable::run)
+                    .execute(task));
 
     /** Its monitor is never held during a call. */
     @GuardedBy("router")
@@ -131,6 +136,10 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         Rpc rpc = cluster.rpc();
         rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
         rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
+        rpc.register(SentinelMethods.REPORT_ROUND, report -> {
+            roundReports.addReport(report);
+            return CompletableFuture.completedFuture(true);
+        });
         rpc.register(SentinelMethods.REGISTER, registration -> {
             writer.registerExpectation(registration);
             standby.registerExpectation(registration);
@@ -197,10 +206,16 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
 
     @Override
     public void registerExpectation(Registration registration) {
+        roundReports.expectReports();
         for (NodeId node : applyToRouter(WriterRouter::listBumpingNodes)) {
             // The stream repeats its registration when a bump does not list it.
             Futures.ignoreResult(cluster.callNodeOrSelf(node, SentinelMethods.REGISTER, registration, SUBMIT_TIMEOUT));
         }
+    }
+
+    @Override
+    public RoundReports getRoundReports() {
+        return roundReports;
     }
 
     @Override
@@ -348,7 +363,13 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private SentinelWriter startWriter(SentinelUpdater ownUpdater, BumpScheduler scheduler) {
-        return new SentinelWriter(ownUpdater, store, scheduler, events, meters, trace);
+        return new SentinelWriter(ownUpdater, store, scheduler, this::sendReport, events, meters, trace);
+    }
+
+    private void sendReport(NodeId node, RoundReport report) {
+        // A stream that misses the report asks for a further round.
+        Futures.ignoreResult(
+                cluster.callNodeOrSelf(node, SentinelMethods.REPORT_ROUND, report, settings.heartbeatTimeout()));
     }
 
     /** A refusal makes the sender select another writer at once. */

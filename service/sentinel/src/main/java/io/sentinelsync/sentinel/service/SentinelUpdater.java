@@ -11,6 +11,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.ParsedSentinel;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -59,6 +60,7 @@ final class SentinelUpdater {
     private final Set<Long> epochsBeingReplaced = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> ceilingUpdate = CompletableFuture.completedFuture(true);
     private long lastAcknowledgedCounter;
+    private CompletableFuture<RoundReport> lastReport = new CompletableFuture<>();
 
     /** The sentinel's offset, as last read or written. */
     private long offset;
@@ -92,7 +94,7 @@ final class SentinelUpdater {
         return writeBump(requested, null);
     }
 
-    /** Like {@link #writeBump(List)}, with the result of a {@code round} that started after all checkpoint requests had arrived. */
+    /** Like {@link #writeBump(List)}, after a {@code round} that started after all checkpoint requests had arrived. */
     boolean writeBump(List<Stamp> requested, @Nullable Round round) throws InterruptedException, ExecutionException {
         List<Stamp> stamps = selectAllowedStamps(requested);
         long generation = store.getConnectionGeneration();
@@ -140,6 +142,7 @@ final class SentinelUpdater {
         BooleanSupplier acceptsConnection =
                 () -> !guard.needsVerification() || stamps.stream().allMatch(Stamp::isReaderBarrier);
         OptionalLong counter = bumpAboveFences(epoch, minCounter, fields, acceptsConnection);
+        Round usedRound = counter.isEmpty() && round != null ? round : Round.NONE;
         if (counter.isEmpty()) {
             long ceiling = epoch.ceiling() - offset;
             counter = round == null
@@ -152,6 +155,8 @@ final class SentinelUpdater {
         }
         long newCounter = counter.getAsLong();
         lastAcknowledgedCounter = newCounter;
+        long nonce = fields.getInt64(SentinelStore.NONCE_FIELD).getValue();
+        lastReport = usedRound.getResult().thenApply(result -> new RoundReport(newCounter, nonce, result));
         UnaryOperator<SentinelEpoch> raise = createCeilingRaise(epoch, newCounter + offset);
         if (ceilingUpdate.isDone() && !raise.apply(epoch).equals(epoch)) {
             // The next bump retries a failed update.
@@ -169,6 +174,11 @@ final class SentinelUpdater {
         return guard.checkReaderAccess()
                 ? stamps
                 : stamps.stream().filter(Stamp::isReaderBarrier).toList();
+    }
+
+    /** Completes when the round of the last acknowledged bump has ended. */
+    CompletableFuture<RoundReport> getLastReport() {
+        return lastReport;
     }
 
     /** Returns the checkpoint ID of the last bump that the source acknowledged to this writer. */

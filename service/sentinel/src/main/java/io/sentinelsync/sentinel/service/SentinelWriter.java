@@ -10,11 +10,13 @@ import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
@@ -33,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ final class SentinelWriter implements AutoCloseable {
 
     private final SentinelUpdater updater;
     private final SentinelStore store;
+    private final BiConsumer<NodeId, RoundReport> sendReport;
     private final EventLog eventLog;
     private final TraceLog trace;
     private final Timer waitTimer;
@@ -89,6 +93,7 @@ final class SentinelWriter implements AutoCloseable {
             SentinelUpdater updater,
             SentinelStore store,
             BumpScheduler scheduler,
+            BiConsumer<NodeId, RoundReport> sendReport,
             EventLog eventLog,
             MeterRegistry meters,
             TraceLog trace) {
@@ -96,6 +101,7 @@ final class SentinelWriter implements AutoCloseable {
         this.updater = updater;
         this.eventLog = eventLog;
         this.store = store;
+        this.sendReport = sendReport;
         this.scheduler = scheduler;
         rounds = new RoundScheduler(scheduler);
         waitTimer = ConfirmationStage.BUMP_WAIT.registerTimer(meters);
@@ -240,6 +246,11 @@ final class SentinelWriter implements AutoCloseable {
             recordFailure(ServiceException.from(e));
         }
         long endNanos = System.nanoTime();
+        if (acknowledged && !bump.recipients().isEmpty()) {
+            Futures.onSuccess(
+                    updater.getLastReport(),
+                    report -> bump.recipients().forEach(node -> sendReport.accept(node, report)));
+        }
         for (Waiter waiter : finishBump(acknowledged)) {
             if (acknowledged) {
                 waitTimer.record(Math.max(0, startNanos - waiter.submittedNanos()), NANOSECONDS);

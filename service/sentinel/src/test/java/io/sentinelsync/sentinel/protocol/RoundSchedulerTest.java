@@ -2,6 +2,7 @@ package io.sentinelsync.sentinel.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.Registration;
 import io.sentinelsync.sentinel.Stamp;
@@ -17,16 +18,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RoundSchedulerTest {
+    private static final NodeId LEADER = new NodeId("node-1");
     private static final Registration ORDERS = createRegistration(1, "orders");
     private static final Registration PARTS = createRegistration(3, "parts");
     private static final Stamp FIRST = new CheckpointRequest("orders", 1, 1);
     private static final Stamp SECOND = new CheckpointRequest("orders", 1, 2);
     private static final Stamp BARRIER = new Stamp.Barrier(ORDERS.shardId(), 3);
-    private static final Round FIRST_ROUND = new Round(new RoundResult(Set.of(1L), Set.of()), "connection");
-    private static final Round SECOND_ROUND = new Round(new RoundResult(Set.of(2L), Set.of()), "connection");
+    private static final Round FIRST_ROUND =
+            new Round(CompletableFuture.completedFuture(new RoundResult(Set.of(1L), Set.of())), "connection");
+    private static final Round SECOND_ROUND =
+            new Round(CompletableFuture.completedFuture(new RoundResult(Set.of(2L), Set.of())), "connection");
 
     private final BumpScheduler bumps = new BumpScheduler(Duration.ZERO, 10);
     private final RoundScheduler rounds = new RoundScheduler(bumps);
@@ -36,7 +41,7 @@ class RoundSchedulerTest {
         bumps.addStamp(FIRST);
 
         assertThat(rounds.startRound(0)).isNull();
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), null));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), null, List.of()));
     }
 
     @Test
@@ -47,10 +52,10 @@ class RoundSchedulerTest {
 
         rounds.finishRound(first, FIRST_ROUND);
 
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), FIRST_ROUND));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), FIRST_ROUND, List.of(LEADER)));
         rounds.finishRound(second, SECOND_ROUND);
         assertThat(bumps.completeBump()).isEqualTo(1);
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND, List.of(LEADER)));
     }
 
     @Test
@@ -60,7 +65,7 @@ class RoundSchedulerTest {
 
         rounds.finishRound(first, FIRST_ROUND);
 
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), SECOND_ROUND));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), SECOND_ROUND, List.of(LEADER)));
     }
 
     @Test
@@ -93,9 +98,9 @@ class RoundSchedulerTest {
         startRoundFor(FIRST);
         bumps.addStamp(BARRIER);
 
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), null));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), null, List.of()));
         bumps.failBump();
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), null));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), null, List.of()));
 
         assertThat(bumps.completeBump()).as("the last written sequence number").isZero();
     }
@@ -117,7 +122,7 @@ class RoundSchedulerTest {
 
         rounds.finishRound(rounds.startRound(0), null);
 
-        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), null));
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), null, List.of(LEADER)));
     }
 
     @Test
@@ -150,6 +155,7 @@ class RoundSchedulerTest {
 
     private static Registration createRegistration(long shardId, String name) {
         return new Registration(
+                LEADER,
                 new ShardId(shardId),
                 name,
                 new CatalogExpectation(CollectionFilter.of(List.of(name), List.of()), Map.of(), Map.of()));

@@ -126,18 +126,8 @@ final class FakeSentinelStore implements SentinelStore {
     public CompletableFuture<Round> startRound(RoundRequest request) {
         Set<Long> hashes =
                 request.awaited().stream().map(CatalogExpectation::getHash).collect(Collectors.toSet());
-        return roundEnd.thenApply(unused -> new Round(new RoundResult(hashes, Set.of()), this));
-    }
-
-    @Override
-    public OptionalLong bumpAfterRound(
-            Round round,
-            long epoch,
-            long minCounter,
-            long ceiling,
-            BsonDocument fields,
-            BooleanSupplier acceptsConnection) {
-        return bumpSentinel(epoch, minCounter, ceiling, round.result().addTo(fields), acceptsConnection);
+        return roundEnd.thenApply(
+                unused -> new Round(CompletableFuture.completedFuture(new RoundResult(hashes, Set.of())), this));
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReports;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SourceAddress;
@@ -135,17 +136,24 @@ class SentinelServiceTest {
         var shardId = new ShardId(5);
         var expectation = new CatalogExpectation(CollectionFilter.NONE, Map.of(), Map.of());
         preferredWriter.store.roundEnd = faultEnd;
-        requester.service.registerExpectation(new Registration(shardId, "default", expectation));
+        requester.service.registerExpectation(new Registration(requester.id, shardId, "default", expectation));
+        RoundReports reports = requester.service.getRoundReports();
 
         confirmRequest(2);
-        assertThat(database.getLastEvent().round().heldHashes()).containsExactly(expectation.getHash());
+        long standbyNonce = database.getLastEvent().nonce();
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(reports.findResult(standbyNonce).heldHashes())
+                        .containsExactly(expectation.getHash()));
         requester.service.requestBarrier(shardId, 3);
         await().atMost(TIMEOUT).until(() -> database.getLastEvent().barriers().contains(new Stamp.Barrier(shardId, 3)));
         assertThat(database.getLastEvent().requests()).isEmpty();
-        assertThat(database.getLastEvent().round()).isEqualTo(RoundResult.EMPTY);
+        assertThat(reports.findResult(database.getLastEvent().nonce())).isEqualTo(RoundResult.EMPTY);
 
         faultEnd.complete(true);
-        await().atMost(TIMEOUT).until(() -> !database.getLastEvent().round().isEmpty());
+        await().atMost(TIMEOUT)
+                .until(() -> !reports.findResult(database.getLastEvent().nonce())
+                        .heldHashes()
+                        .isEmpty());
     }
 
     @Test

@@ -19,6 +19,8 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.RoundRequest;
 import io.sentinelsync.source.RoundRunner;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -111,9 +113,8 @@ final class CatalogChecker {
 
     /** Reads from {@code server} through the client that writes the bumps. */
     CompletableFuture<Round> startRound(RoundRequest request, ServerAddress server) {
-        WriteConnection connection = clients.describeWriteConnection(server);
-        return rounds.runRound(request, new RoundReads(request, () -> clients.openBoundWriteSession(server)))
-                .thenApply(result -> new Round(result, connection));
+        var reads = new RoundReads(request, server);
+        return rounds.startRound(request, reads, reads.connection);
     }
 
     private CompletableFuture<Boolean> checkShards(Supplier<PinnedSession> sessions) {
@@ -141,11 +142,15 @@ final class CatalogChecker {
     private final class RoundReads implements RoundRunner.Reads {
         private final RoundRequest request;
         private final Supplier<PinnedSession> sessions;
+        private final ServerAddress server;
+        private final WriteConnection connection;
         private boolean hasKeyQuery;
 
-        RoundReads(RoundRequest request, Supplier<PinnedSession> sessions) {
+        RoundReads(RoundRequest request, ServerAddress server) {
             this.request = request;
-            this.sessions = sessions;
+            this.server = server;
+            sessions = () -> clients.openBoundWriteSession(server);
+            connection = clients.describeWriteConnection(server);
         }
 
         @Override
@@ -165,7 +170,14 @@ final class CatalogChecker {
         @Override
         public CompletableFuture<Map<String, String>> listCollections() {
             return startRead(listingExecutor, sessions, this::readIdentities)
-                    .thenCombine(checkShards(sessions), (identities, isSingleShard) -> identities);
+                    .thenCombine(checkShards(sessions), (identities, isSingleShard) -> {
+                        if (!connection.equals(clients.describeWriteConnection(server))) {
+                            throw new SourceException(
+                                    SourceError.SOURCE_UNAVAILABLE,
+                                    "A round has opened a socket, which can lead to another server.");
+                        }
+                        return identities;
+                    });
         }
 
         @Override

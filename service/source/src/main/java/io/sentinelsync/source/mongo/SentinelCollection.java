@@ -82,8 +82,8 @@ final class SentinelCollection {
             BooleanSupplier acceptsConnection) {
         var isOtherConnection = new AtomicBoolean();
         try {
-            return bumpSentinel(epoch, minCounter, ceiling, round.result().addTo(fields), server -> {
-                if (!round.connection().equals(clients.describeWriteConnection(server))) {
+            return bumpSentinel(epoch, minCounter, ceiling, fields, server -> {
+                if (!round.getConnection().equals(clients.describeWriteConnection(server))) {
                     isOtherConnection.set(true);
                 }
                 return !isOtherConnection.get() && acceptsConnection.getAsBoolean();
@@ -92,6 +92,7 @@ final class SentinelCollection {
             if (!isOtherConnection.get()) {
                 throw e;
             }
+            round.discardResult();
             return bumpSentinel(epoch, minCounter, ceiling, fields, server -> acceptsConnection.getAsBoolean());
         }
     }

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
+import io.sentinelsync.integration.NodeMetrics;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.simulator.Fault;
-import io.sentinelsync.source.RoundResult;
-import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +17,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,17 +110,12 @@ class SourceBehaviorIT extends FaultClusterFixture {
     }
 
     @Test
-    void listsExpectationInBumpOfRequestAndAnswersAfterOut() {
+    void receivesResultOfRoundAndAnswersAfterOut() {
         writeNote("omitted", "content");
-        MongoCollection<RawBsonDocument> sentinels =
-                database.getCollection(SentinelStore.COLLECTION, RawBsonDocument.class);
+        double resultCount = countRoundResults();
         await().atMost(TIMEOUT).until(() -> {
             confirmEdit();
-            return !RoundResult.parse(sentinels
-                            .find(Filters.eq(SentinelStore.DOCUMENT_ID))
-                            .first())
-                    .heldHashes()
-                    .isEmpty();
+            return countRoundResults() > resultCount;
         });
 
         notes.aggregate(List.of(Aggregates.match(Filters.exists("absent")), Aggregates.out("notes")))
@@ -184,5 +176,10 @@ class SourceBehaviorIT extends FaultClusterFixture {
     private void checkAnswers(Map<String, CompletableFuture<Long>> answers) {
         answers.forEach((id, answer) ->
                 assertThat(syncClient.waitForCheckpoint(answer.join()).rows()).containsKey("notes/" + id));
+    }
+
+    private double countRoundResults() {
+        return NodeMetrics.readMetric(cluster.getDescriptor(), "sentinelsync_replicator_round_results_total")
+                .sum();
     }
 }

@@ -3,6 +3,7 @@ package io.sentinelsync.sentinel.service;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
@@ -49,6 +50,10 @@ public final class SimulatedUpdater {
         } catch (InterruptedException e) {
             throw new IllegalStateException("Nothing interrupts a coroutine.", e);
         }
+    }
+
+    public CompletableFuture<RoundReport> getLastReport() {
+        return updater.getLastReport();
     }
 
     /** Reads the sentinel as {@link SourceProbe} does, and returns the delay until the next read. Blocks. */
