@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -44,7 +45,7 @@ import io.sentinelsync.ingest.spool.SpoolDirectory;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.rpc.RpcMethod;
-import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClient;
@@ -347,11 +348,15 @@ public final class IngestService implements AutoCloseable {
     /** Rules that do not compile stop only their own stream, whose leader reports the error. */
     private Optional<StreamFilter> compileFilter(StreamRecord stream, StreamRules streamRules) {
         try {
-            SyncRules rules = stream.compileRules(streamRules, settings.database());
+            CompiledRules rules = stream.compileRules(streamRules, settings.database());
             return Optional.of(new StreamFilter(
                     stream.id(),
+                    stream.ruleSet(),
+                    stream.shardCount(),
                     CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()),
-                    (collection, document) -> isSourceRefused || rules.mayYieldRows(collection, document)));
+                    (collection, document) -> isSourceRefused
+                            ? CompiledRules.ALL_SHARDS
+                            : rules.computeShardMask(collection, document, stream.shardCount())));
         } catch (ServiceException e) {
             return Optional.empty();
         }
@@ -445,6 +450,11 @@ public final class IngestService implements AutoCloseable {
         @Override
         public SentinelEpoch getEpoch() {
             return SentinelEpoch.readFrom(cluster.metadata().getView());
+        }
+
+        @Override
+        public boolean hasFeatureLevel6() {
+            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_6);
         }
 
         @Override

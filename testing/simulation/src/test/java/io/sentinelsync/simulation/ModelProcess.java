@@ -114,6 +114,11 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     }
 
     @Override
+    public boolean hasFeatureLevel6() {
+        return simulation.hasFeatureLevel6;
+    }
+
+    @Override
     public long createReadId() {
         return ++simulation.lastReadId;
     }

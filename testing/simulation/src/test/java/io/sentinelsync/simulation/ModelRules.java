@@ -1,5 +1,6 @@
 package io.sentinelsync.simulation;
 
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.StreamFilter;
@@ -57,9 +58,18 @@ record ModelRules(
     }
 
     StreamFilter createFilter(StreamId streamId) {
-        return new StreamFilter(streamId, collections, (collection, encoded) -> {
+        return createFilter(streamId, 1);
+    }
+
+    StreamFilter createFilter(StreamId streamId, int shardCount) {
+        return new StreamFilter(streamId, Simulation.RULE_SET, shardCount, collections, (collection, encoded) -> {
             ModelDocument document = ModelDocument.decode(encoded);
-            return document.isInvalid() || (document.ownerMask() & getMask(collection)) != 0;
+            return document.isInvalid()
+                    ? -1
+                    : computeRows(collection, document).stream()
+                            .mapToLong(
+                                    row -> 1L << Buckets.getShardIndex(Buckets.getPartition(row.bucket()), shardCount))
+                            .reduce(0, (first, second) -> first | second);
         });
     }
 

@@ -172,7 +172,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     @SuppressWarnings("unchecked") // The name determines the types.
     CompletableFuture<ReadReply> readEvents(ReadRequest request) {
         RpcMethod<?, ?> method = handlers.keySet().stream()
-                .filter(each -> each.name().equals("ingest.readEvents"))
+                .filter(each -> each.name().equals("ingest.readEvents") && each.version() == 2)
                 .findFirst()
                 .orElseThrow();
         return handleRequest((RpcMethod<ReadRequest, ReadReply>) method, request);

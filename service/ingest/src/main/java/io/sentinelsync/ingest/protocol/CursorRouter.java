@@ -203,9 +203,9 @@ public final class CursorRouter {
             throw new ServiceException(SpoolError.CURSOR_REROUTED, "The placement or the stream's cursor has changed.");
         }
         // The streams divide themselves between the readers.
-        NodeId firstChoice =
-                spools.get(Math.floorMod(shardId.value(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
-        var cursor = new SpoolCursor(rulesId, start, firstChoice, rejectedSpools, environment);
+        NodeId firstChoice = spools.get(Math.floorMod(
+                shardId.value() + shardId.getIndex(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
+        var cursor = new SpoolCursor(rulesId, shardId, start, firstChoice, rejectedSpools, environment);
         if (failsIfSilent) {
             // The stream's own timeout doubles, so it can expire long after the last reader has become stuck.
             environment.scheduleTask(SILENCE_NANOS * 5 / 4, () -> cursor.failIfSilent(SILENCE_NANOS));

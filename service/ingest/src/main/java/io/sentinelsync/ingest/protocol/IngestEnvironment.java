@@ -35,6 +35,9 @@ public interface IngestEnvironment {
     /** Returns the sentinel's epoch in this node's copy of the metadata. */
     SentinelEpoch getEpoch();
 
+    /** Returns whether feature level 6 is enabled in this node's copy of the metadata. */
+    boolean hasFeatureLevel6();
+
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
 

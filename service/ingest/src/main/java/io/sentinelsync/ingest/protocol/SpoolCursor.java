@@ -6,6 +6,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
@@ -83,6 +84,10 @@ final class SpoolCursor implements AsyncCursor {
     }
 
     private final StreamId streamId;
+
+    /** Null at feature level 5. The level decides which inserts keep their documents, so a cursor ends when it changes. */
+    private final @Nullable ShardId shardId;
+
     private final SentinelId start;
     private final IngestEnvironment environment;
 
@@ -128,6 +133,7 @@ final class SpoolCursor implements AsyncCursor {
     /** The cursor does not read the events that follow {@code start} from {@code rejected}. */
     SpoolCursor(
             StreamId streamId,
+            ShardId shardId,
             SentinelId start,
             NodeId firstChoice,
             Set<NodeId> rejected,
@@ -135,6 +141,7 @@ final class SpoolCursor implements AsyncCursor {
         this.start = start;
         startSupplier = firstChoice;
         this.streamId = streamId;
+        this.shardId = environment.hasFeatureLevel6() ? shardId : null;
         this.environment = environment;
         activeAtNanos = environment.getNanos();
         waitedUntilNanos = activeAtNanos;
@@ -148,6 +155,7 @@ final class SpoolCursor implements AsyncCursor {
         var fetch = new CompletableFuture<Batch>();
         pendingFetch = fetch;
         targetBytes = newTargetBytes;
+        isClosed |= shardId == null && environment.hasFeatureLevel6();
         advanceState(false);
         return fetch;
     }
@@ -240,8 +248,11 @@ final class SpoolCursor implements AsyncCursor {
             long previousId = session.reads.isEmpty()
                     ? 0
                     : session.reads.getLast().request().id();
-            var request = new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId);
-            var method = hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS;
+            var request =
+                    new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId, shardId);
+            var method = shardId == null
+                    ? (hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS)
+                    : (hasBacklog ? SpoolMethods.READ_SHARD_BACKLOG : SpoolMethods.READ_SHARD_EVENTS);
             CompletableFuture<@Nullable ReadReply> reply = environment
                     .callNode(session.node, method, request, SpoolMethods.TIMEOUT)
                     .exceptionally(cause -> null);

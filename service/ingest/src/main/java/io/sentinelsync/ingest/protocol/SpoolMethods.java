@@ -47,6 +47,7 @@ public final class SpoolMethods {
      * @param id identifies the read
      * @param previousId if it is not 0, the spool ignores {@code sentinel} and {@code offset}, and continues where its reply to
      *     that read ends. The replies are thus those that the stream would get by sending each read after the previous reply
+     * @param shardId the shard that reads, or null at feature level 5, where every stream has one
      */
     public record ReadRequest(
             StreamId streamId,
@@ -54,24 +55,46 @@ public final class SpoolMethods {
             @Nullable SegmentOffset offset,
             int maxBytes,
             long id,
-            long previousId) {
+            long previousId,
+            @Nullable ShardId shardId) {
+        /** Creates a request of feature level 5. */
+        public ReadRequest(
+                StreamId streamId,
+                SentinelId sentinel,
+                @Nullable SegmentOffset offset,
+                int maxBytes,
+                long id,
+                long previousId) {
+            this(streamId, sentinel, offset, maxBytes, id, previousId, null);
+        }
+
         ReadRequest startAt(SentinelId newSentinel, @Nullable SegmentOffset newOffset) {
-            return new ReadRequest(streamId, newSentinel, newOffset, maxBytes, id, previousId);
+            return new ReadRequest(streamId, newSentinel, newOffset, maxBytes, id, previousId, shardId);
         }
 
         void writeTo(BinaryWriter writer) {
             sentinel.writeTo(writer.writeLong(streamId.value()));
             writer.writeVarLong(maxBytes).writeNullable(offset, SegmentOffset::writeTo);
             writer.writeLong(id).writeLong(previousId);
+            if (shardId != null) {
+                writer.writeLong(shardId.value());
+            }
         }
 
-        static ReadRequest readFrom(BinaryReader reader) {
+        static ReadRequest readFrom(BinaryReader reader, boolean hasShardId) {
             var streamId = new StreamId(reader.readLong());
             SentinelId sentinel = SentinelId.readFrom(reader);
             int maxBytes = reader.readVarInt();
             SegmentOffset offset = reader.readNullable(SegmentOffset::readFrom);
 
-            return new ReadRequest(streamId, sentinel, offset, maxBytes, reader.readLong(), reader.readLong());
+            return new ReadRequest(
+                    streamId,
+                    sentinel,
+                    offset,
+                    maxBytes,
+                    reader.readLong(),
+                    reader.readLong(),
+                    hasShardId ? new ShardId(reader.readLong()) : null);
         }
     }
 
@@ -240,6 +263,14 @@ public final class SpoolMethods {
     static final RpcMethod<ReadRequest, ReadReply> READ_BACKLOG =
             createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK, EventCodec.COMPRESSED);
 
+    /** Like {@link #READ_EVENTS}, with the request's shard. Needs feature level 6. */
+    static final RpcMethod<ReadRequest, ReadReply> READ_SHARD_EVENTS =
+            createReadMethod("ingest.readEvents", 3, TrafficClass.FEED, EventCodec.PLAIN);
+
+    /** Like {@link #READ_BACKLOG}, with the request's shard. Needs feature level 6. */
+    static final RpcMethod<ReadRequest, ReadReply> READ_SHARD_BACKLOG =
+            createReadMethod("ingest.readBacklog", 3, TrafficClass.BULK, EventCodec.COMPRESSED);
+
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",
             TrafficClass.CONTROL,
@@ -304,7 +335,7 @@ public final class SpoolMethods {
                 name,
                 version,
                 trafficClass,
-                new Codec<>(ReadRequest::writeTo, ReadRequest::readFrom),
+                new Codec<>(ReadRequest::writeTo, reader -> ReadRequest.readFrom(reader, version >= 3)),
                 new Codec<>(
                         (reply, writer) -> reply.writeTo(writer, events),
                         reader -> ReadReply.readFrom(reader, events)));

@@ -146,7 +146,11 @@ public final class SpoolNode implements AutoCloseable {
 
     /** Registers every method of {@link SpoolMethods}. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(SpoolMethods.Registry registry, Supplier<SpoolNode> node) {
-        for (var method : List.of(SpoolMethods.READ_EVENTS, SpoolMethods.READ_BACKLOG)) {
+        for (var method : List.of(
+                SpoolMethods.READ_EVENTS,
+                SpoolMethods.READ_BACKLOG,
+                SpoolMethods.READ_SHARD_EVENTS,
+                SpoolMethods.READ_SHARD_BACKLOG)) {
             registry.register(method, request -> node.get().server.readEvents(request));
         }
         registry.register(SpoolMethods.AWAIT_HEAD, request -> node.get().server.awaitHead(request));
@@ -245,8 +249,9 @@ public final class SpoolNode implements AutoCloseable {
             reader.stopReader();
             return;
         }
-        CollectionFilter coverage = CollectionFilter.unite(
-                streamFilters.values().stream().map(StreamFilter::collections).toList());
+        CollectionFilter coverage = CollectionFilter.unite(streamFilters.values().stream()
+                .map(StreamFilter::getCollections)
+                .toList());
         // A reader leaves a valid cursor only if its own spool holds every event from there to the head.
         reader.superviseCursor(
                 coverage,
@@ -282,10 +287,12 @@ public final class SpoolNode implements AutoCloseable {
         HeldEvents held = spool.getHeldEvents();
         RangeSet<Long> sole = TreeRangeSet.create();
         for (StreamFilter filter : streamFilters.values()) {
-            long firstCounter = Math.min(getStreamCounter(filter.streamId().getOnlyShard()), endCounter);
-            RangeSet<Long> needed =
-                    held.selectCounters(filter.collections()).subRangeSet(Range.closedOpen(firstCounter, endCounter));
-            sole.addAll(peers.subtractHeldCounters(needed, filter.collections(), nodeId));
+            long firstCounter = filter.listShards().stream()
+                    .mapToLong(this::getStreamCounter)
+                    .reduce(endCounter, Math::min);
+            RangeSet<Long> needed = held.selectCounters(filter.getCollections())
+                    .subRangeSet(Range.closedOpen(firstCounter, endCounter));
+            sole.addAll(peers.subtractHeldCounters(needed, filter.getCollections(), nodeId));
         }
         return sole.asRanges().stream()
                 .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
@@ -294,7 +301,7 @@ public final class SpoolNode implements AutoCloseable {
 
     private List<ShardId> listShardIds() {
         return streamFilters.values().stream()
-                .map(filter -> filter.streamId().getOnlyShard())
+                .flatMap(filter -> filter.listShards().stream())
                 .distinct()
                 .toList();
     }

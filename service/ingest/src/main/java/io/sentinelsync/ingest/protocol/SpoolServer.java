@@ -212,6 +212,7 @@ final class SpoolServer {
         long lastCounter = Math.max(segment.getLastCounter(), request.sentinel().counter());
         long endCounter =
                 lastCounter == request.sentinel().counter() && segment.isRecording() ? Long.MAX_VALUE : lastCounter;
+        SegmentHeader header = segment.getHeader();
         List<ChangeEvent> selected = new ArrayList<>();
         long selectedBytes = 0;
         long scannedBytes = 0;
@@ -225,17 +226,15 @@ final class SpoolServer {
                 }
             }
             ChangeEvent event = events.next();
-            eventIndex++;
             counter += event instanceof SentinelChange ? 1 : 0;
             scannedBytes += EventCodec.estimateSize(event);
-            ChangeEvent filtered = filter.filterEvent(event);
+            ChangeEvent filtered = filter.filterEvent(event, header.id(), eventIndex++, request.shardId());
             if (filtered != null) {
                 selected.add(filtered);
                 selectedBytes += EventCodec.estimateSize(filtered);
             }
             isFull = selectedBytes >= request.maxBytes() || scannedBytes / MAX_SCAN_FACTOR >= request.maxBytes();
         }
-        SegmentHeader header = segment.getHeader();
         // The end of a finished segment's file is not the end of the backlog if the reader has recorded later ones.
         long recordingCounter = spool.getRecordingCounter();
         boolean hasBacklog = isFull || (counter < recordingCounter && recordingCounter != Long.MAX_VALUE);
@@ -251,12 +250,12 @@ final class SpoolServer {
         return spool.listSegments(segment -> segment.getFirstCounter() <= counter
                 && counter <= segment.getLastCounter()
                 && continuesFrom(segment, counter)
-                && segment.getHeader().coverage().covers(filter.collections()));
+                && segment.getHeader().coverage().covers(filter.getCollections()));
     }
 
     private Spool.@Nullable Head getCoveringHead(StreamFilter filter) {
         Spool.Head head = spool.getHead();
-        return head != null && head.coverage().covers(filter.collections()) ? head : null;
+        return head != null && head.coverage().covers(filter.getCollections()) ? head : null;
     }
 
     private static boolean continuesFrom(Segment segment, long counter) {

@@ -40,6 +40,9 @@ public final class EventCodec {
 
     private static final int INSERT = 4;
 
+    /** An insert without its document. It appears only in replies to requests of feature level 6, and never in a file. */
+    private static final int INSERTED_KEY = 5;
+
     private static final int EVENT_OVERHEAD_BYTES = 64;
 
     private EventCodec() {}
@@ -53,7 +56,11 @@ public final class EventCodec {
     }
 
     public static long estimateSize(List<ChangeEvent> events) {
-        return events.stream().mapToLong(EventCodec::estimateSize).sum();
+        long byteCount = 0;
+        for (ChangeEvent event : events) {
+            byteCount += estimateSize(event);
+        }
+        return byteCount;
     }
 
     /** Returns the identity of {@code sentinel}, which must be well formed, as every sentinel event of a spool is. */
@@ -69,7 +76,7 @@ public final class EventCodec {
         for (ChangeEvent event : events) {
             if (event instanceof DocumentChange change) {
                 Bytes document = change.document();
-                writer.writeByte(document == null ? DELETE : change.isInsert() ? INSERT : WRITE);
+                writer.writeByte(getType(change));
                 writeCollection(change.collection(), collectionIndexes, writer);
                 change.key().writeTo(writer);
                 if (document != null) {
@@ -96,17 +103,24 @@ public final class EventCodec {
     private static ChangeEvent readEvent(BinaryReader reader, List<String> collections, UnaryOperator<Bytes> detach) {
         int type = reader.readByte();
         return switch (type) {
-            case WRITE, DELETE, INSERT ->
+            case WRITE, DELETE, INSERT, INSERTED_KEY ->
                 new DocumentChange(
                         readCollection(reader, collections),
                         DocumentKey.readFrom(reader),
-                        type == DELETE ? null : detach.apply(reader.readBytes()),
-                        type == INSERT);
+                        type == DELETE || type == INSERTED_KEY ? null : detach.apply(reader.readBytes()),
+                        type == INSERT || type == INSERTED_KEY);
             case SENTINEL -> new SentinelChange(ResumeToken.readFrom(reader), detach.apply(reader.readBytes()));
             case DISCONTINUITY -> new Discontinuity(reader.readString(), reader.readStrings());
             default ->
                 throw new ServiceException(CoreError.MALFORMED_DATA, "A change event has type=%d.".formatted(type));
         };
+    }
+
+    private static int getType(DocumentChange change) {
+        if (change.document() == null) {
+            return change.isInsert() ? INSERTED_KEY : DELETE;
+        }
+        return change.isInsert() ? INSERT : WRITE;
     }
 
     private static void writeCollection(String collection, Map<String, Integer> indexes, BinaryWriter writer) {

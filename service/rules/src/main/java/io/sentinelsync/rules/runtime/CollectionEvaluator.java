@@ -1,5 +1,6 @@
 package io.sentinelsync.rules.runtime;
 
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.DocumentRejectedException;
@@ -95,15 +96,40 @@ public final class CollectionEvaluator {
         }
     }
 
+    long computeShardMask(String collection, Bytes bson, int shardCount) {
+        try {
+            var document = new DocumentView(collection, bson, fields, transcoder);
+            long mask = 0;
+            for (CompiledSource source : sources) {
+                for (List<String> tuple : source.selection().selectTuples(document)) {
+                    mask |= 1L
+                            << Buckets.getShardIndex(Buckets.getPartition(formatBucketName(source, tuple)), shardCount);
+                }
+            }
+            return mask;
+        } catch (EvaluationException e) {
+            return CompiledRules.ALL_SHARDS;
+        }
+    }
+
+    /** The tuple of a lookup row continues with its outputs after the bucket's key. */
+    private static String formatBucketName(CompiledSource compiled, List<String> tuple) {
+        return ParameterEncoding.formatBucketName(
+                compiled.source().prefix(),
+                compiled.encoderIndex() == NO_ENCODER
+                        ? tuple.subList(0, compiled.source().query().keyCount())
+                        : tuple);
+    }
+
     private BucketRow createRow(
             CompiledSource compiled, List<String> tuple, DocumentView document, RowEncoder.Row[] encodedRows) {
-        String prefix = compiled.source().prefix();
+        String bucket = formatBucketName(compiled, tuple);
         int encoderIndex = compiled.encoderIndex();
         if (encoderIndex == NO_ENCODER) {
             int keyCount = compiled.source().query().keyCount();
             List<String> outputs = tuple.subList(keyCount, tuple.size());
             return new BucketRow(
-                    ParameterEncoding.formatBucketName(prefix, tuple.subList(0, keyCount)),
+                    bucket,
                     document.getCollection(),
                     String.join(",", outputs),
                     ParameterEncoding.encodeLookupRow(outputs));
@@ -112,7 +138,7 @@ public final class CollectionEvaluator {
             encodedRows[encoderIndex] = encoders.get(encoderIndex).encodeRow(document);
         }
         RowEncoder.Row row = encodedRows[encoderIndex];
-        return new BucketRow(ParameterEncoding.formatBucketName(prefix, tuple), row.table(), row.id(), row.data());
+        return new BucketRow(bucket, row.table(), row.id(), row.data());
     }
 
     /** Keeps the last row of each identity, as a client that received them all would. */

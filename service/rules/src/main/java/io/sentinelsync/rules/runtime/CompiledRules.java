@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The executable form of a {@link Plan}. */
 public final class CompiledRules implements SyncRules {
+    /** The result of {@link #computeShardMask} that excludes no shard. */
+    public static final long ALL_SHARDS = -1;
+
     private final Plan plan;
     private final List<Diagnostic> warnings;
     private final RequestResolver resolver;
@@ -123,6 +126,18 @@ public final class CompiledRules implements SyncRules {
     public boolean mayYieldRows(String collection, Bytes bson) {
         CollectionEvaluator evaluator = findEvaluator(collection);
         return evaluator != null && evaluator.mayYieldRows(collection, bson);
+    }
+
+    /**
+     * Returns a mask whose bit {@code i} is 0 only if the document has no row in shard {@code i} of {@code shardCount}. It encodes
+     * no row, so a document whose projection fails has the mask of its buckets. The mask of a rejected document is never 0.
+     */
+    public long computeShardMask(String collection, Bytes bson, int shardCount) {
+        if (shardCount == 1) {
+            return mayYieldRows(collection, bson) ? 1 : 0;
+        }
+        CollectionEvaluator evaluator = findEvaluator(collection);
+        return evaluator == null ? 0 : evaluator.computeShardMask(collection, bson, shardCount);
     }
 
     @Override
