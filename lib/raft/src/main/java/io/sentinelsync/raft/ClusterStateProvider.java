@@ -21,4 +21,12 @@ public interface ClusterStateProvider {
     default boolean isReachable(NodeId nodeId) {
         return true;
     }
+
+    /**
+     * Returns whether this node is much slower than its peers. It then hands over its groups and declines transfers, but still
+     * campaigns, so that no failover takes longer.
+     */
+    default boolean isSlow() {
+        return false;
+    }
 }

@@ -280,6 +280,7 @@ final class InboundHandler {
 
     private boolean canLead() {
         return member.getHost().acceptsLeadership().get()
+                && !member.getHost().stateProvider().isSlow()
                 && division.getRaftLog().getLastCommittedIndex()
                                 - member.getAdapter().getAppliedIndex()
                         < MAX_APPLY_LAG_TO_LEAD

@@ -12,7 +12,7 @@ final class LeaderWatchdog {
         NONE,
         /** The leader receives no responses from a majority, although its heartbeats may still arrive. */
         STEP_DOWN,
-        /** The leader's disk is persistently behind its followers', or no other node can call it. */
+        /** The leader's disk is persistently behind its followers', its node is slow, or no other node can call it. */
         HAND_OVER
     }
 
@@ -25,15 +25,21 @@ final class LeaderWatchdog {
     private long previousFollowerIndex = -1;
     private long previousFlushIndex = -1;
     private boolean isBulkLoading;
+    private boolean hasFasterSuccessor;
 
     void setBulkLoading(boolean isBulkLoading) {
         this.isBulkLoading = isBulkLoading;
     }
 
+    /** Records whether this node is slow while a follower that is not slow can take over. */
+    void setHasFasterSuccessor(boolean hasFasterSuccessor) {
+        this.hasFasterSuccessor = hasFasterSuccessor;
+    }
+
     /** {@code followerIndex} is the index that all responsive followers have synced, or -1. */
     Action recordSample(boolean hasQuorum, boolean reachable, long flushIndex, long followerIndex) {
         ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
-        faultScore = !reachable || flushIndex < previousFollowerIndex
+        faultScore = !reachable || (hasFasterSuccessor && !isBulkLoading) || flushIndex < previousFollowerIndex
                 ? faultScore + FAULT_PENALTY
                 : Math.max(0, faultScore - 1);
         if (isBulkLoading && reachable && flushIndex > previousFlushIndex) {

@@ -74,6 +74,9 @@ final class LogMaintenance {
         // When load saturates every disk, the leader is behind by chance and no follower would do better.
         long followerIndex = hasFastFollower ? slowestFollowerIndex : -1;
         watchdog.setBulkLoading(member.getGroup().getStateMachine().isBulkLoading());
+        boolean isSlow = member.getHost().stateProvider().isSlow();
+        watchdog.setHasFasterSuccessor(
+                isSlow && member.getAppenders().stream().anyMatch(PipelinedAppender::canTakeOver));
         switch (watchdog.recordSample(
                 2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, followerIndex)) {
             case NONE -> {}
@@ -87,13 +90,17 @@ final class LogMaintenance {
                 Futures.ignoreResult(member.getLeaderOperations().stepDown(Duration.ofSeconds(1)));
             }
             case HAND_OVER -> {
-                LOG.warn(
-                        "The leader of {} hands over: {}",
-                        member.getGroup(),
-                        reachable ? "its disk is slower than its followers'" : "no follower's node can call it");
+                LOG.warn("The leader of {} hands over: {}", member.getGroup(), describeFault(isSlow, reachable));
                 Futures.ignoreResult(member.getLeaderOperations().handOverLeadership());
             }
         }
+    }
+
+    private static String describeFault(boolean isSlow, boolean isReachable) {
+        if (!isReachable) {
+            return "no follower's node can call it";
+        }
+        return isSlow ? "its node is slower than its peers" : "its disk is slower than its followers'";
     }
 
     /**

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The hand-over of a host that prepares to stop. */
+/** The hand-over of a host that prepares to stop, or is slow. */
 @Execution(ExecutionMode.CONCURRENT)
 class HandOverTest {
     private final FaultyNetwork network = new FaultyNetwork(0);
@@ -87,6 +88,34 @@ class HandOverTest {
                 CompletableFuture<Void> handOver = ((RatisLog) leader.log()).handOverBeforeStop();
                 return handOver.isDone() && isRatisLeader(leader);
             });
+        }
+    }
+
+    @Test
+    void slowLeaderHandsOverToTheOnlyFollowerThatIsNotSlow() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            int fastIndex = (group.awaitLeader() + 1) % 3;
+            int slowIndex = (fastIndex + 1) % 3;
+            ReplicatedLog fastLog = group.getNode(fastIndex).log();
+
+            group.slowIndexes.addAll(List.of(slowIndex, (fastIndex + 2) % 3));
+
+            await().atMost(TestGroup.TIMEOUT)
+                    .until(() -> fastLog.isLeader() && !fastLog.canFollowerTakeOver(new NodeId("n" + slowIndex)));
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void slowNodesElectLeader() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.slowIndexes.addAll(List.of(0, 1, 2));
+
+            group.stopNodes(group.awaitLeader());
+
+            group.awaitConvergence();
         }
     }
 

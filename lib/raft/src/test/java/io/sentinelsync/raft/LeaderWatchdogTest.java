@@ -37,6 +37,16 @@ class LeaderWatchdogTest {
     }
 
     @Test
+    void slowNodeHandsOverOnlyAfterBulkLoad() {
+        watchdog.setHasFasterSuccessor(true);
+        watchdog.setBulkLoading(true);
+        assertThat(recordSamples(100, tick -> 1000)).containsOnly(LeaderWatchdog.Action.NONE);
+
+        watchdog.setBulkLoading(false);
+        assertThat(recordSamples(10, tick -> 1000)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
+    }
+
+    @Test
     void toleratesOccasionalSlowSync() {
         assertThat(recordSamples(1000, tick -> tick % 40 < 5 ? tick - tick % 40 : tick))
                 .containsOnly(LeaderWatchdog.Action.NONE);

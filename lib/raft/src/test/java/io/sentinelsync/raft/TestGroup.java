@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,6 +43,9 @@ final class TestGroup implements AutoCloseable {
 
     /** Whether nodes start like the members of a stream that has had a leader: rebuildable, and not as founders. */
     boolean isEstablishedStream;
+
+    /** The indexes of the nodes that are slower than their peers. */
+    final Set<Integer> slowIndexes = ConcurrentHashMap.newKeySet();
 
     private final long groupId = ThreadLocalRandom.current().nextLong(1L << 48);
     private final Path directory;
@@ -78,7 +82,14 @@ final class TestGroup implements AutoCloseable {
         for (int index : indexes) {
             Member member = members.get(index);
             Rpc rpc = Rpc.start(RpcSettings.forLoopback(member.address().port()));
-            RaftHost host = RaftHost.start(member.id(), getDirectory(index).resolve("raft"), rpc, fatalErrors::add);
+            var stateProvider = new ClusterStateProvider() {
+                @Override
+                public boolean isSlow() {
+                    return slowIndexes.contains(index);
+                }
+            };
+            RaftHost host = RaftHost.start(
+                    member.id(), getDirectory(index).resolve("raft"), rpc, stateProvider, fatalErrors::add);
             var state = new ListStateMachine(getDirectory(index).resolve("state"));
             state.commitListener = commitListener;
             state.isRebuildable = isEstablishedStream;

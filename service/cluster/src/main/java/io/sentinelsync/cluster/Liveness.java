@@ -1,6 +1,7 @@
 package io.sentinelsync.cluster;
 
 import io.sentinelsync.core.NodeId;
+import java.util.Optional;
 
 /** A failure detector. It guides routing and placement; no safety decision depends on it. */
 public interface Liveness {
@@ -16,5 +17,10 @@ public interface Liveness {
      */
     default boolean awaitsInboundTraffic() {
         return false;
+    }
+
+    /** Returns why the local node declines leadership, if it is or recently was much slower than its peers. Does not block. */
+    default Optional<Slowness> findSlowness() {
+        return Optional.empty();
     }
 }

@@ -302,6 +302,11 @@ public final class ClusterNode implements AutoCloseable {
         }
 
         @Override
+        public boolean isSlow() {
+            return liveness.findSlowness().isPresent();
+        }
+
+        @Override
         public List<Member> listObservers() {
             return view.get().list(NodeRecord.TABLE).stream()
                     .map(NodeRecord::toMember)

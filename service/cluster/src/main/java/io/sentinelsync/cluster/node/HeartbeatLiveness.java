@@ -6,6 +6,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.Liveness;
+import io.sentinelsync.cluster.Slowness;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
 import io.sentinelsync.cluster.metadata.Role;
@@ -22,6 +25,7 @@ import io.sentinelsync.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +59,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private final ReplicatedMetadata metadata;
     private final Map<NodeId, PeerLiveness> peers = new ConcurrentHashMap<>();
     private final ScheduledFuture<?> timer;
+    private final SlowNodeMonitor slowNodeMonitor;
     private long tickCount;
     private volatile boolean hasReceivedHeartbeat;
 
@@ -63,6 +68,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         this.rpc = rpc;
         this.metadata = metadata;
         timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, TICK_INTERVAL);
+        slowNodeMonitor = new SlowNodeMonitor(rpc, this::listComparablePeers);
         rpc.register(HEARTBEAT, heartbeat -> {
             hasReceivedHeartbeat = true;
             long clusterId = metadata.getClusterId();
@@ -98,6 +104,11 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
                         .anyMatch(node -> !node.id().equals(settings.nodeId()) && isAlive(node.id()));
     }
 
+    @Override
+    public Optional<Slowness> findSlowness() {
+        return slowNodeMonitor.findSlowness();
+    }
+
     /**
      * Returns the replicators that answer a heartbeat within {@link #PROBE_TIMEOUT}. Blocks. On a starting node, {@link #isAlive}
      * is true before the first heartbeat, and false after one that the node itself has delayed.
@@ -124,6 +135,19 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     @Override
     public void close() {
         timer.cancel(false);
+        slowNodeMonitor.close();
+    }
+
+    /** Returns the other live replicators, or none while a node or its command can be of a release that knows no slow nodes. */
+    private List<NodeRecord> listComparablePeers() {
+        MetadataView view = metadata.getView();
+        return !view.isEnabled(FeatureLevel.LEVEL_6)
+                ? List.of()
+                : view.list(NodeRecord.TABLE).stream()
+                        .filter(node -> node.hasRole(Role.REPLICATOR)
+                                && !node.id().equals(settings.nodeId())
+                                && isAlive(node.id()))
+                        .toList();
     }
 
     private void sendHeartbeats() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.ClusterError;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
@@ -20,6 +22,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
@@ -33,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -50,6 +54,24 @@ class ClusterNodeTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void coordinatorWithBlockedEventLoopFindsItselfSlowAndHandsOver() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            int slowIndex = cluster.awaitCoordinator();
+            ClusterClient slow = cluster.getNode(slowIndex).getClient();
+
+            PeriodicTasks.scheduleTask(
+                    slow.rpc().getControlLoop(),
+                    () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(80)),
+                    0,
+                    10,
+                    TimeUnit.MILLISECONDS);
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> slow.liveness().findSlowness().isPresent() && cluster.awaitCoordinator() != slowIndex);
+        }
+    }
 
     @Test
     void appliesConcurrentUpdatesExactlyOnceAcrossCoordinatorFailure() {

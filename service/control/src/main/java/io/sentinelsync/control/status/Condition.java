@@ -35,6 +35,7 @@ public record Condition(
         NODE_UNREACHABLE,
         PEER_UNREACHABLE,
         NODE_RECOVERING,
+        NODE_SLOW,
         NODE_REMOVING,
         SOURCE_REFUSED,
         SOURCE_UNREACHABLE,

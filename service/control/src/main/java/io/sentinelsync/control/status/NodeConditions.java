@@ -3,6 +3,7 @@ package io.sentinelsync.control.status;
 import static io.sentinelsync.control.status.Condition.Severity.CRITICAL;
 import static io.sentinelsync.control.status.Condition.Severity.WARNING;
 
+import io.sentinelsync.cluster.Slowness;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the conditions of one node from its report. */
 final class NodeConditions {
@@ -39,6 +41,7 @@ final class NodeConditions {
         } else {
             builder.checkMembership(report, reachableNodes);
             builder.checkDisk(report);
+            builder.checkSpeed(report.slowness());
             report.certificates().forEach(certificate -> builder.checkCertificate(certificate, now));
             if (report.gateway() != null) {
                 builder.checkGateway(report.gateway());
@@ -106,6 +109,24 @@ final class NodeConditions {
         }
         if (report.sourceRefusal() != null) {
             addCondition(CRITICAL, Code.SOURCE_REFUSED, "does not use the source. " + report.sourceRefusal());
+        }
+    }
+
+    private void checkSpeed(@Nullable Slowness slowness) {
+        if (slowness == null) {
+            return;
+        }
+        if (slowness.isCurrent()) {
+            addCondition(
+                    WARNING,
+                    Code.NODE_SLOW,
+                    "runs its timers %d ms late, unlike its peers, so it hands over its leaders. Its own clients wait longer. Remedy: raise its CPU limit, stop other load on its machine, or replace it."
+                            .formatted(slowness.delayMillis()));
+        } else {
+            addCondition(
+                    Severity.INFO,
+                    Code.NODE_SLOW,
+                    "was recently slower than its peers, and waits before it leads again.");
         }
     }
 

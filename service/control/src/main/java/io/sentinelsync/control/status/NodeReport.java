@@ -2,6 +2,7 @@ package io.sentinelsync.control.status;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.sentinelsync.cluster.Slowness;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.GatewayStatistics;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceRefusal why the node does not use the source, or null
  * @param unreachablePeers the nodes that do not answer this node's heartbeats
  * @param diskBlockedSeconds for how long a test write to the data disk has blocked
+ * @param slowness why the node declines leadership, or null
  */
 public record NodeReport(
         boolean ready,
@@ -30,7 +32,8 @@ public record NodeReport(
         @Nullable String adminUrl,
         List<NodeId> unreachablePeers,
         List<CertificateExpiry> certificates,
-        long diskBlockedSeconds) {
+        long diskBlockedSeconds,
+        @Nullable Slowness slowness) {
     public NodeReport {
         unreachablePeers = requireNonNullElse(unreachablePeers, List.of());
         certificates = requireNonNullElse(certificates, List.of());

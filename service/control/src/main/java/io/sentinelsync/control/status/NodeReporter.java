@@ -137,7 +137,8 @@ public final class NodeReporter implements AutoCloseable {
                         .filter(nodeId -> !cluster.liveness().isAlive(nodeId))
                         .toList(),
                 profile.certificates(),
-                diskProbe.getBlockedSeconds());
+                diskProbe.getBlockedSeconds(),
+                cluster.liveness().findSlowness().orElse(null));
     }
 
     private int countRecoveringLogs() {

@@ -43,6 +43,15 @@ class NodeConditionsTest {
                 .contains("data disk", "10 s");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,WARNING", "false,INFO"})
+    void reportsSlowNodeAsProblemOnlyUntilItHasRecovered(boolean isCurrent, String expectedSeverity) {
+        assertThat(listConditions("ready", Map.of("slowness", Map.of("delayMillis", 30, "isCurrent", isCurrent))))
+                .singleElement()
+                .asString()
+                .startsWith(expectedSeverity + " NODE_SLOW");
+    }
+
     @Test
     void reportsGatewayThatIsNotReadyUnlessOperatorDrainedIt() {
         assertThat(listConditions(NodeView.STARTING, describeGateway(false)))
