@@ -1,5 +1,7 @@
 package io.sentinelsync.replicator.service;
 
+import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.raft.Member;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
@@ -21,11 +23,13 @@ final class DiskGuard {
     private final ClusterClient cluster;
     private final DiskBudget diskBudget;
     private final ShardId shardId;
+    private final ReplicatedLog log;
     private final long quotaBytes;
     private CompletableFuture<?> runningProbe = CompletableFuture.allOf();
     private volatile List<MemberProbe> probes = List.of();
 
-    DiskGuard(ReplicatorContext context, ShardId shardId) {
+    DiskGuard(ReplicatorContext context, ShardId shardId, ReplicatedLog log) {
+this.log = log;
         this.shardId = shardId;
         cluster = context.cluster();
         diskBudget = context.diskBudget();
@@ -38,8 +42,16 @@ final class DiskGuard {
         return lowCount > 0 && 2 * (answers.size() - lowCount) < memberCount;
     }
 
+    /** A member with a low disk declines leadership in each Raft reply, so a group in which none declines needs no probe. */
     void probeMembers() {
-        if (runningProbe.isDone()) {
+        if (!runningProbe.isDone()) {
+            return;
+        }
+        if (ReplicatorRpc.listMembers(cluster, shardId).stream()
+                .map(Member::id)
+                .allMatch(id -> id.equals(cluster.nodeId()) ? !diskBudget.isLow() : log.canFollowerTakeOver(id))) {
+            probes = List.of();
+        } else {
             runningProbe = ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
                     .thenAccept(answers -> probes = answers);
         }

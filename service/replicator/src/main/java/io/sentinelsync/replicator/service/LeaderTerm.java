@@ -123,7 +123,7 @@ final class LeaderTerm implements AutoCloseable {
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
         recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
         coordination = new ShardCoordination(cluster.metadata(), shardId);
-        diskGuard = new DiskGuard(context, shardId);
+        diskGuard = new DiskGuard(context, shardId, log);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
     }

@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.service;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.Liveness;
@@ -54,6 +55,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's member of one stream: its document index, log and feeds, and a {@link LeaderTerm} while it leads. */
 final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
+    private static final long IDLE_THREAD_SECONDS = 10;
+
     private final ReplicatorContext context;
     private final StreamRecord stream;
     private final ShardId shardId;
@@ -109,6 +112,9 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 new StreamStateMachine(index, maxLogBytes, context.resources().getBlockingPool(), this);
         statusReporter = new StatusReporter(shardId, context.cluster().nodeId(), index);
         executor = new ScheduledThreadPoolExecutor(1, DaemonThreads.createFactory("stream-" + shardId));
+        // A follower has no tasks, and so needs no thread.
+        executor.setKeepAliveTime(IDLE_THREAD_SECONDS, TimeUnit.SECONDS);
+        executor.allowCoreThreadTimeOut(true);
         storageLag = new StorageLagTracker(stateMachine.getFeedHead(), shardId::ownsPartition, System.nanoTime());
         publisher = feedServer.addStream(shardId, new LogFeedSource(stateMachine, () -> Optional.ofNullable(log)));
     }
