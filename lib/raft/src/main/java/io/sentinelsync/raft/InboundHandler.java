@@ -127,6 +127,14 @@ final class InboundHandler {
             // Ratis acknowledges a resent entry at once, even if its first copy is still queued for the disk.
             reply = reply.thenCombine(lastDurableReply, (body, earlier) -> body);
             lastDurableReply = reply.exceptionally(failure -> null);
+        } else if (!reply.isDone() && isFollowing(request.body().getLeaderTerm())) {
+            // Ratis refuses a heartbeat at once, but completes an accepted one on a thread of each group. Without that
+            // wait, the
+            // replies to the heartbeats of one read share one write.
+            reply = completedFuture(AppendEntriesReplyProto.newBuilder()
+                    .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
+                    .setTerm(request.body().getLeaderTerm())
+                    .build());
         }
         return reply.thenApply(body -> {
             if (!member.isRunning()) {
@@ -276,6 +284,10 @@ final class InboundHandler {
                         .setSuccess(isVoter && !candidateEntry.precedes(member.getLastEntry())))
                 .setTerm(division.getInfo().getCurrentTerm())
                 .build();
+    }
+
+    private boolean isFollowing(long term) {
+        return division.getInfo().isFollower() && division.getInfo().getCurrentTerm() == term;
     }
 
     private boolean canLead() {

@@ -15,7 +15,7 @@ import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The periodic work of a running member: heartbeats, leader health, state flushes and purging. */
+/** The periodic work of a running member: leader health, state flushes and purging. */
 final class LogMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
     private static final long QUORUM_SILENCE_NANOS =
@@ -51,7 +51,6 @@ final class LogMaintenance {
         int responsiveCount = 1;
         boolean reachable = false;
         for (PipelinedAppender appender : member.getAppenders()) {
-            appender.onTick();
             boolean isJoining = appender.isJoining();
             lowestIndex = Math.min(lowestIndex, appender.getMatchIndex());
             if (division.getRaftConf().getPeer(appender.getFollowerId()) != null) {

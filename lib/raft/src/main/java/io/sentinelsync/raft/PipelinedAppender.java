@@ -397,7 +397,14 @@ final class PipelinedAppender extends LogAppenderBase {
         getFollower().updateMatchIndex(index);
         getFollower().updateNextIndex(index + 1);
         member.getQuorumTracker().announceEntries();
-        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        // The call wakes Ratis's commit thread. Ratis commits only what the leader has synced, and wakes that thread
+        // after each
+        // sync by itself. A joining member and a transfer of leadership advance with every reply.
+        if (Math.min(index, getRaftLog().getFlushIndex()) > getRaftLog().getLastCommittedIndex()
+                || isJoining()
+                || !member.getAdapter().isLeading()) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
     }
 
     private boolean hasUnsentCommit() {

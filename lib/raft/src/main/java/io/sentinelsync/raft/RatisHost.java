@@ -27,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -138,12 +139,7 @@ final class RatisHost implements RaftHost {
         var group = new GroupContext(context, groupId, new LogDirectory(directory, groupId), stateMachine);
         if (!isTicking) {
             isTicking = true;
-            PeriodicTasks.scheduleTask(
-                    timer,
-                    () -> listOpenLogs().forEach(RatisLog::onTick),
-                    TICK_MILLIS,
-                    TICK_MILLIS,
-                    TimeUnit.MILLISECONDS);
+            PeriodicTasks.scheduleTask(timer, this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
         try {
             var log = new RatisLog(group, members, founding);
@@ -229,6 +225,20 @@ final class RatisHost implements RaftHost {
                 .toList()
                 .forEach(CompletableFuture::join);
         logs.clear();
+    }
+
+    private void runTick() {
+        List<PipelinedAppender> appenders =
+                listOpenLogs().flatMap(RatisLog::listAppenders).toList();
+        if (!appenders.isEmpty()) {
+            try {
+                // One task sends the heartbeats of all groups, so that those to one peer share one write.
+                context.rpc().getControlLoop().execute(() -> appenders.forEach(PipelinedAppender::onTick));
+            } catch (RejectedExecutionException e) {
+                // This node is stopping, and sends no more messages.
+            }
+        }
+        listOpenLogs().forEach(RatisLog::onTick);
     }
 
     private CompletableFuture<RaftProtocol.ProbeReply> handleProbe(RaftProtocol.ProbeRequest request) {

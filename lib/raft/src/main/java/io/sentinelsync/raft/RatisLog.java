@@ -203,6 +203,10 @@ final class RatisLog implements ReplicatedLog {
         return callLeader(LeaderOperations::handOverBeforeStop);
     }
 
+    Stream<PipelinedAppender> listAppenders() {
+        return Stream.ofNullable(lifecycle.getMember()).flatMap(member -> member.getAppenders().stream());
+    }
+
     /** Does not block. Called from the host's timer thread only. */
     void onTick() {
         supervisor.onTick();
@@ -226,8 +230,7 @@ final class RatisLog implements ReplicatedLog {
     }
 
     private Optional<PipelinedAppender> findAppender(NodeId follower) {
-        return Stream.ofNullable(lifecycle.getMember())
-                .flatMap(member -> member.getAppenders().stream())
+        return listAppenders()
                 .filter(appender -> appender.getMember().id().equals(follower))
                 .findAny();
     }

@@ -37,11 +37,11 @@ class RatisInternalsTest {
                 Arguments.of(
                         "impl/RaftServerImpl",
                         "ac582de7a106",
-                        "InboundHandler: a follower appends outside the server lock, and STARTING ends only with a heartbeat"),
+                        "InboundHandler: a follower appends outside the server lock, a refusal needs no other thread, and STARTING ends only with a heartbeat"),
                 Arguments.of(
                         "impl/LeaderStateImpl",
                         "71ba15c0a793",
-                        "LeaderOperations and RemovalGate: the steps of a membership change, and the promotion of a joining member"),
+                        "LeaderOperations and RemovalGate: the steps of a membership change, and the promotion of a joining member; PipelinedAppender: what a reply advances"),
                 Arguments.of(
                         "impl/LeaderElection",
                         "3db2dcdb9351",
@@ -65,7 +65,7 @@ class RatisInternalsTest {
                 Arguments.of(
                         "raftlog/segmented/SegmentedRaftLogWorker",
                         "8fb4faf651c9",
-                        "QuorumTracker and InboundHandler: the flush index and the future of an append follow the sync"));
+                        "QuorumTracker and InboundHandler: the flush index and the future of an append follow the sync; PipelinedAppender: each sync wakes the commit thread"));
     }
 
     @ParameterizedTest(name = "{0}")

@@ -1,11 +1,11 @@
 package io.sentinelsync.replicator.service;
 
-import io.sentinelsync.raft.ReplicatedLog;
-import io.sentinelsync.raft.Member;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.raft.Member;
+import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
 import io.sentinelsync.replicator.log.Reason;
@@ -29,7 +29,7 @@ final class DiskGuard {
     private volatile List<MemberProbe> probes = List.of();
 
     DiskGuard(ReplicatorContext context, ShardId shardId, ReplicatedLog log) {
-this.log = log;
+        this.log = log;
         this.shardId = shardId;
         cluster = context.cluster();
         diskBudget = context.diskBudget();
