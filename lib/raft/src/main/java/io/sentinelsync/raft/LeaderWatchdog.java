@@ -39,11 +39,15 @@ final class LeaderWatchdog {
     /** {@code followerIndex} is the index that all responsive followers have synced, or -1. */
     Action recordSample(boolean hasQuorum, boolean reachable, long flushIndex, long followerIndex) {
         ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
-        faultScore = !reachable || (hasFasterSuccessor && !isBulkLoading) || flushIndex < previousFollowerIndex
+        faultScore = !reachable || flushIndex < previousFollowerIndex
                 ? faultScore + FAULT_PENALTY
                 : Math.max(0, faultScore - 1);
         if (isBulkLoading && reachable && flushIndex > previousFlushIndex) {
             faultScore = 0;
+        }
+        if (hasFasterSuccessor && !isBulkLoading) {
+            // The node has been slow for seconds already, so these few ticks only space the attempts.
+            faultScore += MAX_FAULT_SCORE / 2;
         }
         previousFlushIndex = flushIndex;
         previousFollowerIndex = followerIndex;

@@ -43,7 +43,7 @@ class LeaderWatchdogTest {
         assertThat(recordSamples(100, tick -> 1000)).containsOnly(LeaderWatchdog.Action.NONE);
 
         watchdog.setBulkLoading(false);
-        assertThat(recordSamples(10, tick -> 1000)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
+        assertThat(recordSamples(3, tick -> 1000)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
     }
 
     @Test

@@ -7,8 +7,6 @@ import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.ClusterSettings;
 import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.Slowness;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
-import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
 import io.sentinelsync.cluster.metadata.Role;
@@ -68,7 +66,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         this.rpc = rpc;
         this.metadata = metadata;
         timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, TICK_INTERVAL);
-        slowNodeMonitor = new SlowNodeMonitor(rpc, this::listComparablePeers);
+        slowNodeMonitor = new SlowNodeMonitor(settings.nodeId(), rpc, metadata, this::isAlive);
         rpc.register(HEARTBEAT, heartbeat -> {
             hasReceivedHeartbeat = true;
             long clusterId = metadata.getClusterId();
@@ -136,18 +134,6 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     public void close() {
         timer.cancel(false);
         slowNodeMonitor.close();
-    }
-
-    /** Returns the other live replicators, or none while a node or its command can be of a release that knows no slow nodes. */
-    private List<NodeRecord> listComparablePeers() {
-        MetadataView view = metadata.getView();
-        return !view.isEnabled(FeatureLevel.LEVEL_6)
-                ? List.of()
-                : view.list(NodeRecord.TABLE).stream()
-                        .filter(node -> node.hasRole(Role.REPLICATOR)
-                                && !node.id().equals(settings.nodeId())
-                                && isAlive(node.id()))
-                        .toList();
     }
 
     private void sendHeartbeats() {

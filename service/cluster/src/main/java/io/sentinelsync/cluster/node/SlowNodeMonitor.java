@@ -5,9 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sentinelsync.cluster.Slowness;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
@@ -17,12 +22,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Feeds a {@link SlowNodeDetector} with the delays of a timer on the control loop. It sends messages only while that timer is
- * late. Thread-safe.
+ * Feeds a {@link SlowNodeDetector} with the delays of a timer on the control loop, and publishes its result in {@link SlowNodes}.
+ * It asks other replicators for their delays only while that timer is late. Thread-safe.
  */
 final class SlowNodeMonitor implements AutoCloseable {
     /** Returns nanoseconds. Needs {@link FeatureLevel#LEVEL_6}. */
@@ -33,14 +40,20 @@ final class SlowNodeMonitor implements AutoCloseable {
     private static final int MAX_ASKED_COUNT = 7;
 
     private final Rpc rpc;
-    private final Supplier<List<NodeRecord>> peers;
+    private final NodeId nodeId;
+    private final Metadata metadata;
+    private final Predicate<NodeId> isAlive;
     private final SlowNodeDetector detector = new SlowNodeDetector(System.nanoTime());
     private volatile boolean isClosed;
 
-    /** {@code peers} lists the nodes with which this one can compare itself. */
-    SlowNodeMonitor(Rpc rpc, Supplier<List<NodeRecord>> peers) {
+    /** Confined to the control loop. */
+    private CompletableFuture<?> runningUpdate = completedFuture(null);
+
+    SlowNodeMonitor(NodeId nodeId, Rpc rpc, Metadata metadata, Predicate<NodeId> isAlive) {
         this.rpc = rpc;
-        this.peers = peers;
+        this.nodeId = nodeId;
+        this.metadata = metadata;
+        this.isAlive = isAlive;
         rpc.register(
                 GET_DELAY,
                 unused -> completedFuture(detector.findReportedDelayNanos().orElse(Long.MAX_VALUE)));
@@ -68,13 +81,20 @@ final class SlowNodeMonitor implements AutoCloseable {
         }
         long nowNanos = System.nanoTime();
         scheduleSample();
-        if (detector.recordDelay(nowNanos - dueNanos, nowNanos)) {
-            compareWithPeers();
+        MetadataView view = metadata.getView();
+        if (detector.recordDelay(nowNanos - dueNanos, nowNanos) && view.isEnabled(FeatureLevel.LEVEL_6)) {
+            compareWithPeers(view);
+        }
+        boolean isSlow = findSlowness().isPresent();
+        if (isSlow != SlowNodes.isSlow(view, nodeId) && runningUpdate.isDone()) {
+            runningUpdate = metadata.update((latest, changes) -> SlowNodes.setSlow(latest, changes, nodeId, isSlow));
         }
     }
 
-    private void compareWithPeers() {
-        List<NodeRecord> candidates = new ArrayList<>(peers.get());
+    private void compareWithPeers(MetadataView view) {
+        List<NodeRecord> candidates = view.list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.REPLICATOR) && !node.id().equals(nodeId) && isAlive.test(node.id()))
+                .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(candidates);
         int askedCount = Math.min(candidates.size(), MAX_ASKED_COUNT);
         Futures.onSuccess(

@@ -17,6 +17,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
@@ -69,7 +70,9 @@ class ClusterNodeTest {
                     TimeUnit.MILLISECONDS);
 
             await().atMost(TestCluster.TIMEOUT)
-                    .until(() -> slow.liveness().findSlowness().isPresent() && cluster.awaitCoordinator() != slowIndex);
+                    .until(() -> slow.liveness().findSlowness().isPresent()
+                            && SlowNodes.isSlow(slow.metadata().getView(), slow.nodeId())
+                            && cluster.awaitCoordinator() != slowIndex);
         }
     }
 

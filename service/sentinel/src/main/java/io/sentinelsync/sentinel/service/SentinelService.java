@@ -13,6 +13,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.Futures;
@@ -457,6 +458,7 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         // A node that has just restarted is busy catching up and compiling, which would delay every confirmation.
         Comparator<NodeRecord> writerOrder = Comparator.comparing((NodeRecord node) -> !node.acceptsPlacement())
                 .thenComparing(node -> !node.hasRole(Role.REPLICATOR))
+                .thenComparing(node -> SlowNodes.isSlow(metadataView, node.id()))
                 .thenComparing(node -> spools.hasMember(node.id()))
                 .thenComparing(NodeRecord::restartSequence)
                 .thenComparing(NodeRecord::id);

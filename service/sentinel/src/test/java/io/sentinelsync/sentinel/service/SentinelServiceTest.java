@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -190,6 +191,15 @@ class SentinelServiceTest {
                 changes.put(SpoolPlacement.KEY, new SpoolPlacement(List.of(spool), List.of())));
 
         await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(nodes.get(1).id));
+    }
+
+    @Test
+    void avoidsWriterOnlyWhileItIsSlow() {
+        metadata.update((metadataView, changes) -> SlowNodes.setSlow(metadataView, changes, preferredWriter.id, true));
+        await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(nodes.get(1).id));
+
+        metadata.update((metadataView, changes) -> SlowNodes.setSlow(metadataView, changes, preferredWriter.id, false));
+        await().atMost(TIMEOUT).until(() -> requester.service.getWriter().equals(preferredWriter.id));
     }
 
     @Test
