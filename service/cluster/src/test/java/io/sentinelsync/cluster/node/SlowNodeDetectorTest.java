@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Three nodes in virtual time, whose timers are delayed by CPU quotas, load and pauses. */
 class SlowNodeDetectorTest {
     private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
-    private static final LongUnaryOperator NO_DELAY = dueNanos -> 0;
+    private static final LongUnaryOperator NO_DELAY = createQuota(100);
 
     private static final class ModelNode {
         final SlowNodeDetector detector = new SlowNodeDetector(0);
