@@ -17,7 +17,7 @@ public interface BucketReader {
     /**
      * Returns the next page of each of {@code ranges}, in order.
      *
-     * @param maxBytes the approximate limit for all pages together, exceeded by at most one operation per storage node.
+     * @param maxBytes the approximate limit for all pages together, exceeded by at most one operation per storage node and shard.
      *     At least one range advances; a range for which no budget remains gets an empty page with {@code hasMore}
      */
     CompletableFuture<List<BucketPage>> readPages(ReadPoint point, List<BucketRange> ranges, int maxBytes);

@@ -269,14 +269,14 @@ class StorageClusterTest {
     void replicaRefusesReadPointThatItHasNotReached() {
         startNodes("n1");
         for (ReadPoint point : List.of(
-                new ReadPoint(StorageTestCluster.STREAM_ID, 1L << 40, 1),
-                new ReadPoint(StorageTestCluster.STREAM_ID, 1, 1L << 60))) {
+                ReadPoint.forShard(StorageTestCluster.STREAM_ID, 1L << 40, 1),
+                ReadPoint.forShard(StorageTestCluster.STREAM_ID, 1, 1L << 60))) {
             assertThatThrownBy(() -> cluster.coordinator
                             .rpc()
                             .call(
                                     cluster.getRpc("n1").getAddress(),
                                     StorageMethods.READ_SUMMARIES,
-                                    new ReadRequest<>(point, List.of("b0"), 0),
+                                    new ReadRequest<>(point.getShardPoint(0), List.of("b0"), 0),
                                     TIMEOUT)
                             .join())
                     .matches(failure -> ServiceException.hasCode(failure, StorageError.REPLICA_UNAVAILABLE));
@@ -328,7 +328,7 @@ class StorageClusterTest {
                                         metadata,
                                         owner,
                                         StorageMethods.READ_PAGES,
-                                        new ReadRequest<>(point, List.of(range), 1 << 20),
+                                        new ReadRequest<>(point.getShardPoint(0), List.of(range), 1 << 20),
                                         TIMEOUT)
                                 .join()
                                 .get(0)

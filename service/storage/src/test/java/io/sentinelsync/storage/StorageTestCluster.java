@@ -117,7 +117,11 @@ final class StorageTestCluster implements AutoCloseable {
     }
 
     Optional<ReplicaStatistics> findReplica(String name) {
-        return nodes.get(new NodeId(name)).service().getStatistics().findReplica(STREAM_ID);
+        return findReplica(name, STREAM_ID);
+    }
+
+    Optional<ReplicaStatistics> findReplica(String name, ShardId shardId) {
+        return nodes.get(new NodeId(name)).service().getStatistics().findReplica(shardId);
     }
 
     Path getDirectory(String name) {

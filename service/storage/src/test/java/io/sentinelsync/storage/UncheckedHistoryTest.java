@@ -147,8 +147,8 @@ class UncheckedHistoryTest {
 
     /** Returns the first answer of {@code node}, which refuses reads until it has the partition. */
     private BucketPage readPage(String node, BucketRange range) {
-        var request =
-                new ReadRequest<>(ReadPoint.atCheckpoint(STREAM_ID, cluster.model.getHead()), List.of(range), 1 << 20);
+        var request = new ReadRequest<>(
+                ShardReadPoint.atCheckpoint(STREAM_ID, cluster.model.getHead()), List.of(range), 1 << 20);
         return await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(1))
                 .ignoreException(CompletionException.class)

@@ -74,7 +74,8 @@ final class ModelStorage {
     /** A replica may have applied nothing after the log index of {@code point}. */
     private List<Operation> readOperations(ReadPoint point, String bucket, long afterOpId) {
         long throughOpId = Math.min(
-                point.throughOpId(), entries.get((int) point.logIndex()).head().lastOpId());
+                point.throughOpId(),
+                entries.get((int) point.logIndexes().get(0)).head().lastOpId());
         return operationsByBucket.get(bucket).stream()
                 .filter(operation -> operation.opId() > afterOpId && operation.opId() <= throughOpId)
                 .toList();

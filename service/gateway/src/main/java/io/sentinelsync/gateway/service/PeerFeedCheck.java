@@ -7,6 +7,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
@@ -135,7 +136,8 @@ final class PeerFeedCheck {
     }
 
     private boolean hasUnreachableMember(MetadataView metadata, StreamId streamId) {
-        return metadata.get(StreamPlacement.TABLE.getKey(streamId.getOnlyShard())).stream()
+        return StreamRecord.listShards(metadata, streamId).stream()
+                .flatMap(shardId -> metadata.get(StreamPlacement.TABLE.getKey(shardId)).stream())
                 .flatMap(placement -> metadata.list(NodeRecord.TABLE).stream()
                         .map(NodeRecord::id)
                         .filter(placement::hasMember))
@@ -151,7 +153,11 @@ final class PeerFeedCheck {
         return query.lostStreams().stream()
                 .filter(streamId -> liveness.getOrDefault(streamId, false))
                 .findFirst()
-                .map(streamId -> feeds.readLatestHead(streamId.getOnlyShard()).thenApply(head -> true))
+                .map(streamId -> feeds.readLatestHead(
+                                streamId,
+                                StreamRecord.listShards(cluster.metadata().getView(), streamId)
+                                        .size())
+                        .thenApply(head -> true))
                 .orElseGet(() -> completedFuture(false));
     }
 }

@@ -4,6 +4,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataRoute;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.service.IsolationDetector.Suspicion;
@@ -58,7 +59,10 @@ final class ReadinessMonitor {
         peerReadinessCheck = new PeerReadinessCheck(cluster, transport.connections()::isAvailable);
         streamIsolationDetector =
                 new IsolationDetector(() -> CompletableFuture.allOf(collectFeedLiveness().keySet().stream()
-                        .map(streamId -> feeds.readLatestHead(streamId.getOnlyShard()))
+                        .map(streamId -> feeds.readLatestHead(
+                                streamId,
+                                StreamRecord.listShards(cluster.metadata().getView(), streamId)
+                                        .size()))
                         .toArray(CompletableFuture<?>[]::new)));
         updateReadiness(false);
     }

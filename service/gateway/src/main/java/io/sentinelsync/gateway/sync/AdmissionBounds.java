@@ -1,10 +1,12 @@
 package io.sentinelsync.gateway.sync;
 
+import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.StreamState;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,7 @@ import java.util.concurrent.Executor;
  */
 final class AdmissionBounds {
     /** {@code heads} lacks a stream whose head was replaced by a checkpoint request. */
-    record Bound(long checkpointId, Map<StreamId, StreamHead> heads) {}
+    record Bound(long checkpointId, Map<StreamId, CommonHead> heads) {}
 
     private record UnroutedRead(
             long userKey,
@@ -47,14 +49,17 @@ final class AdmissionBounds {
         this.requests = requests;
     }
 
-    /** Thread-safe. {@code routing} must have been read after the connect. */
-    CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey) {
-        Map<StreamId, StreamHead> heads = new ConcurrentHashMap<>(2);
+    /** Thread-safe. {@code routing} is from {@code metadata}, which must have been read after the connect. */
+    CompletableFuture<Bound> readBound(MetadataView metadata, RuleSetRecord routing, long userKey) {
+        Map<StreamId, CommonHead> heads = new ConcurrentHashMap<>(2);
         CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.checkpointLowerBound());
         for (StreamId streamId : routing.getPossibleStreams(userKey)) {
             CompletableFuture<Long> read = environment
                     .feeds()
-                    .readLatestHead(streamId.getOnlyShard())
+                    .readLatestHead(
+                            streamId,
+                            StreamRecord.listShards(metadata, streamId)
+                                    .size())
                     .thenCompose(head -> {
                         heads.put(streamId, head);
                         return readStreamBound(routing.name(), head);
@@ -90,7 +95,7 @@ final class AdmissionBounds {
      * A stream that may have lost the end of its log raises the rule set's lower bound and then seals itself. The caller's
      * routing can be from before both steps, so a sealed head counts only together with a lower bound that is read after it.
      */
-    private CompletableFuture<Long> readStreamBound(String ruleSet, StreamHead head) {
+    private CompletableFuture<Long> readStreamBound(String ruleSet, CommonHead head) {
         if (head.state() != StreamState.RETIRED) {
             return CompletableFuture.completedFuture(head.checkpointId());
         }

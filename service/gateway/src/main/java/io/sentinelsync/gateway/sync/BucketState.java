@@ -197,14 +197,19 @@ final class BucketState {
         return requireNonNull(recentOperations).element();
     }
 
+    /** Leaves the bucket invalid until {@link #resetTo}, unless the caller adds the operation to the base. */
+    Operation removeOldestOperation() {
+        return requireNonNull(recentOperations).remove();
+    }
+
     void evictOldestOperation() {
-        Operation operation = requireNonNull(recentOperations).remove();
+        Operation operation = removeOldestOperation();
         baseOpId = operation.opId();
         if (baseRows != null && !baseRows.hasDroppedRows()) {
             baseRows.applyOperation(operation);
             scheduleSubscribersIfDropped();
         }
-        if (recentOperations.isEmpty()) {
+        if (requireNonNull(recentOperations).isEmpty()) {
             recentOperations = null;
             sharedLines = null;
         } else if (sharedLines != null) {

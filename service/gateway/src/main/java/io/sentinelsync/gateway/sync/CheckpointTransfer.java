@@ -89,7 +89,7 @@ final class CheckpointTransfer {
         this.session = session;
         this.selection = selection;
         this.view = view;
-        this.point = ReadPoint.atCheckpoint(view.getStreamId().getOnlyShard(), view.getHead());
+        this.point = view.getCheckpointPoint();
         this.resolver = view.getResolver();
     }
 
@@ -208,8 +208,7 @@ final class CheckpointTransfer {
         }
         var found = new BucketSummary[cursors.size()];
         long minimumCheckpointId = Math.max(
-                session.getMinimumCheckpointId(),
-                session.getMarkers().getReportedCheckpointId(point.shardId().getStreamId()));
+                session.getMinimumCheckpointId(), session.getMarkers().getReportedCheckpointId(point.streamId()));
         List<Integer> missingIndexes = new ArrayList<>();
         for (int index = 0; index < found.length; index++) {
             BucketCursor cursor = cursors.get(index);
@@ -246,10 +245,7 @@ final class CheckpointTransfer {
 
     private Result announceCheckpoint(List<BucketSummary> bucketSummaries) {
         CheckpointLine line = selection.announceCheckpoint(
-                point.shardId().getStreamId(),
-                getCheckpointId(),
-                bucketSummaries,
-                session.isCheckpointRequired(getCheckpointId()));
+                point.streamId(), getCheckpointId(), bucketSummaries, session.isCheckpointRequired(getCheckpointId()));
         if (line == null) {
             return Result.UNCHANGED;
         }

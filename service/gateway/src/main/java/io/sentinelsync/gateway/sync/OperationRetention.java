@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides how long one stream's operations stay in memory. A short retention makes sessions read evicted operations
@@ -20,7 +21,7 @@ final class OperationRetention {
 
     private static final int MAX_RETAINED_BYTES = 16 << 20;
 
-    // Each has the bucket of an operation in log order. Whichever queue an element is in, it evicts its bucket's
+    // Each has the bucket of an operation in order of arrival. Whichever queue an element is in, it evicts its bucket's
     // oldest.
     private final Queue<BucketState> ordinaryQueue = new ArrayDeque<>();
     private final Queue<BucketState> widelySharedQueue = new ArrayDeque<>();
@@ -58,11 +59,15 @@ final class OperationRetention {
         }
     }
 
-    /** Forgets all operations. The caller resets their buckets. */
-    void clear() {
-        ordinaryQueue.clear();
-        widelySharedQueue.clear();
-        retainedBytes = 0;
+    /** Forgets the operations of the buckets that are {@code isDiscarded}. The caller resets those buckets. */
+    void discardBuckets(Predicate<BucketState> isDiscarded) {
+        for (Queue<BucketState> queue : List.of(ordinaryQueue, widelySharedQueue)) {
+            queue.stream()
+                    .filter(isDiscarded)
+                    .forEach(bucket ->
+                            retainedBytes -= bucket.removeOldestOperation().estimatePlainSize());
+            queue.removeIf(isDiscarded);
+        }
     }
 
     void onTick(long checkpointId) {

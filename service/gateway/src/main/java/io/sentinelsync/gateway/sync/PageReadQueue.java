@@ -49,9 +49,7 @@ final class PageReadQueue {
                 session.isConfirmationDue() ? ReadClass.CONFIRMATION : downloadClass, ignored -> new ReadQueue());
         if (isCacheable(first)) {
             var key = new PageCache.Key(
-                    point.shardId().getStreamId(),
-                    requireNonNull(first.findCanonicalRange()),
-                    first.getAnnouncedLastOpId());
+                    point.streamId(), requireNonNull(first.findCanonicalRange()), first.getAnnouncedLastOpId());
             return environment
                     .pageCache()
                     .getPage(

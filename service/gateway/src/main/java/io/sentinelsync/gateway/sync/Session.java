@@ -13,7 +13,7 @@ import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.RulesError;
-import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.CommonHead;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -385,7 +385,7 @@ public final class Session {
      * session must wait for a later head, against whose rules it is then checked.
      */
     private boolean authorizeHead(StreamView currentView) {
-        StreamHead head = currentView.getHead();
+        CommonHead head = currentView.getHead();
         if (head.rules().published() != authorizedRevision) {
             if (currentView.hasSupersededRules()) {
                 return false;

@@ -11,7 +11,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
-import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.CommonHead;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -39,6 +39,7 @@ final class StreamRouter {
     private final CutoverRequests cutoverRequests;
 
     private volatile RuleSetRecord routing;
+    
     private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
 
@@ -63,6 +64,8 @@ final class StreamRouter {
         return routing;
     }
 
+    
+
     Collection<StreamView> getViews() {
         return views.values();
     }
@@ -82,6 +85,7 @@ final class StreamRouter {
             return false;
         }
         metadataVersion = metadata.getVersion();
+        
         epoch = SentinelEpoch.readFrom(metadata);
         areLiftsChecked = metadata.isEnabled(FeatureLevel.LEVEL_6);
         RuleSetRecord latest = metadata.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);
@@ -93,7 +97,14 @@ final class StreamRouter {
         // User key 0 is in every share, so its possible streams are all that serve anyone.
         List<StreamId> servingStreams = latest.getPossibleStreams(0);
         for (StreamId streamId : servingStreams) {
-            views.computeIfAbsent(streamId, ignored -> new StreamView(streamId, environment, scheduler, viewListener));
+            views.computeIfAbsent(
+                    streamId,
+                    ignored -> new StreamView(
+                            streamId,
+                            StreamRecord.listShards(metadata, streamId).size(),
+                            environment,
+                            scheduler,
+                            viewListener));
         }
         views.values().stream()
                 .filter(view -> !servingStreams.contains(view.getStreamId()))
@@ -115,9 +126,9 @@ final class StreamRouter {
      * @param minimumCheckpointId the result of {@link AdmissionBounds}
      * @param heads the heads from which it was computed
      */
-    void admitSession(Session session, ClientOrigin origin, long minimumCheckpointId, Map<StreamId, StreamHead> heads) {
+    void admitSession(Session session, ClientOrigin origin, long minimumCheckpointId, Map<StreamId, CommonHead> heads) {
         StreamView routedView = getRoutedView(session);
-        StreamHead routedHead = heads.getOrDefault(routedView.getStreamId(), routedView.getHead());
+        CommonHead routedHead = heads.getOrDefault(routedView.getStreamId(), routedView.getHead());
         checkAccess(session, routedView, routedHead.rules().published());
         if (routedHead.checkpointId() < minimumCheckpointId && !routedHead.hasIncompleteSnapshot()) {
             // An idle stream would otherwise pass the minimum only at its next keepalive.

@@ -7,17 +7,19 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.ReadPoint;
-import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.OperationLists;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.compression.RowDecompressor;
-import io.sentinelsync.stream.feed.BucketFeed;
-import io.sentinelsync.stream.feed.BucketListener;
+import io.sentinelsync.stream.feed.StreamFeed;
+import io.sentinelsync.stream.feed.StreamFeedListener;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,12 +29,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one stream's feed for the buckets of this gateway's clients, and schedules the sessions that a checkpoint affects. */
-final class StreamView implements BucketListener {
+/**
+ * Follows one stream's feeds for the buckets of this gateway's clients, and schedules the sessions that a checkpoint affects.
+ * Each bucket follows its own shard, which can be ahead of the stream's checkpoint.
+ */
+final class StreamView implements StreamFeedListener {
     /** Receives the stream's events after the view has applied them. */
     interface Listener {
         void onRequests(StreamView view, List<ObservedRequest> requests);
@@ -42,6 +48,9 @@ final class StreamView implements BucketListener {
 
         void onStateChange();
     }
+
+    /** The IDs between which a bucket has operations that no checkpoint has covered yet. */
+    private record UnpublishedRange(long firstOpId, long lastOpId) {}
 
     private final StreamId streamId;
     private final SessionScheduler scheduler;
@@ -58,18 +67,31 @@ final class StreamView implements BucketListener {
     private final Set<Session> checkpointWaiters = new LinkedHashSet<>();
     private final FanOutPacer fanOutPacer;
     private final OperationRetention retention = new OperationRetention();
-    /** The ID of the last operation of each bucket that has unpublished ones. */
-    private Map<BucketState, Long> unpublishedBuckets = new LinkedHashMap<>();
+    private Map<BucketState, UnpublishedRange> unpublishedBuckets = new LinkedHashMap<>();
 
-    private final BucketFeed feed;
-    private StreamHead head = StreamHead.INITIAL;
+    private final StreamFeed feed;
+
+    /** The last head that each shard's feed has delivered. */
+    private final StreamHead[] shardHeads;
+
+    private CommonHead head;
+    private ReadPoint checkpointPoint;
+
+    /** Set from a shard's gap until the feed confirms a checkpoint. The reloaded buckets can be from a log that lacks that of {@link #head}. */
+    private boolean isSuspended;
+
     private @Nullable StreamRecord streamRecord;
     private long lastRequestCheckpointId;
     private boolean hasHead;
     private boolean isClosed;
     private boolean isSendScheduled;
 
-    StreamView(StreamId streamId, SyncEnvironment environment, SessionScheduler scheduler, Listener listener) {
+    StreamView(
+            StreamId streamId,
+            int shardCount,
+            SyncEnvironment environment,
+            SessionScheduler scheduler,
+            Listener listener) {
         this.streamId = streamId;
         this.scheduler = scheduler;
         this.listener = listener;
@@ -79,7 +101,11 @@ final class StreamView implements BucketListener {
         this.loader =
                 new BucketLoader(environment.storage(), bucketBudget, scheduler, environment.readFailureListener());
         this.resolvers = new StreamResolvers(environment.rulesCompiler(), scheduler, this::scheduleCheckpointWaiters);
-        this.feed = environment.feeds().subscribeBuckets(streamId.getOnlyShard(), scheduler, this);
+        this.shardHeads = new StreamHead[shardCount];
+        Arrays.fill(shardHeads, StreamHead.INITIAL);
+        this.head = CommonHead.fromShards(streamId, 0, 0, List.of(shardHeads));
+        this.checkpointPoint = ReadPoint.atCheckpoint(head);
+        this.feed = new StreamFeed(environment.feeds(), streamId, shardCount, scheduler, this);
     }
 
     StreamId getStreamId() {
@@ -99,8 +125,12 @@ final class StreamView implements BucketListener {
         return hasHead;
     }
 
-    StreamHead getHead() {
+    CommonHead getHead() {
         return head;
+    }
+
+    ReadPoint getCheckpointPoint() {
+        return checkpointPoint;
     }
 
     /** Returns the checkpoint ID of the last request that the feed has delivered, or 0. */
@@ -117,7 +147,10 @@ final class StreamView implements BucketListener {
     }
 
     boolean isServable() {
-        return !isClosed && resolvers.findResolver(head.rules().published()) != null && head.checkpointId() > 0;
+        return !isClosed
+                && !isSuspended
+                && resolvers.findResolver(head.rules().published()) != null
+                && head.checkpointId() > 0;
     }
 
     /** Returns the rules of the head's checkpoint. Requires {@link #isServable}. */
@@ -201,78 +234,94 @@ final class StreamView implements BucketListener {
     }
 
     @Override
-    public void onGap(StreamHead newHead) {
+    public void onShardGap(int shardIndex, StreamHead shardHead) {
         if (isClosed) {
             return;
         }
-        if (newHead.position().index() < head.position().index()) {
+        if (shardHead.position().index() < shardHeads[shardIndex].position().index()) {
             // The log has lost entries, which can include the one with that request.
             lastRequestCheckpointId = 0;
         }
-        head = newHead;
-        hasHead = true;
-        retention.clear();
-        unpublishedBuckets = new LinkedHashMap<>();
+        shardHeads[shardIndex] = shardHead;
+        isSuspended = true;
+        Predicate<BucketState> isInShard = bucket -> getShardId(shardIndex).ownsBucket(bucket.getName());
+        retention.discardBuckets(isInShard);
+        unpublishedBuckets.keySet().removeIf(isInShard);
         loadBuckets(
-                buckets.values().stream().filter(BucketState::isAcknowledged).toList());
-        scheduleCheckpointWaiters();
+                shardIndex,
+                buckets.values().stream()
+                        .filter(BucketState::isAcknowledged)
+                        .filter(isInShard)
+                        .toList());
+    }
+
+    @Override
+    public void onGap(CommonHead newHead) {
+        if (isClosed) {
+            return;
+        }
+        setHead(newHead);
+        hasHead = true;
+        isSuspended = false;
+        publishCheckpoint();
         listener.onGap(this);
     }
 
     @Override
-    public void onSubscribed(List<String> names, StreamHead subscriptionHead) {
+    public void onSubscribed(int shardIndex, List<String> names, StreamHead subscriptionHead) {
         checkState(
-                isClosed || subscriptionHead.position().equals(head.position()),
+                isClosed || subscriptionHead.position().equals(shardHeads[shardIndex].position()),
                 "The subscription's head=%s differs from the last delivered head=%s",
                 subscriptionHead,
-                head);
-        loadBuckets(names.stream()
-                .map(buckets::get)
-                .filter(bucket -> bucket != null && !bucket.isAcknowledged())
-                .toList());
+                shardHeads[shardIndex]);
+        loadBuckets(
+                shardIndex,
+                names.stream()
+                        .map(buckets::get)
+                        .filter(bucket -> bucket != null && !bucket.isAcknowledged())
+                        .toList());
     }
 
     @Override
-    public void onEntry(FeedEntry entry) {
-        if (isClosed) {
+    public void onOperations(int shardIndex, List<Operation> operations, StreamHead shardHead) {
+        shardHeads[shardIndex] = shardHead;
+        if (isClosed || operations.isEmpty()) {
             return;
         }
-        if (head.hasIncompleteSnapshot() && entry.head().checkpointId() > head.checkpointId()) {
-            // One entry can end a snapshot and start another. Its checkpoint covers operations that the feed withheld.
-            onGap(entry.head());
-            return;
-        }
-        if (entry.head().rules().published() != head.rules().published()) {
-            // A merged entry can hide the snapshot of a change of rules, after which every session must resolve again.
-            onGap(entry.head());
-            return;
-        }
-        StreamHead previousHead = head;
-        head = entry.head();
-        for (Operation operation : decompressor.decompressRepeatedRows(OperationLists.copyRows(entry.operations()))) {
+        for (Operation operation : decompressor.decompressRepeatedRows(OperationLists.copyRows(operations))) {
             BucketState bucket = buckets.get(operation.bucket());
             if (bucket != null && bucket.isAcknowledged()) {
                 retention.addOperation(bucket, operation);
-                unpublishedBuckets.put(bucket, operation.opId());
+                addUnpublished(bucket, operation.opId(), operation.opId());
             }
         }
         if (retention.exceedsLimit()) {
-            retention.evictBuckets(findBucketsOfRepeatedRows(entry.operations()));
+            retention.evictBuckets(findBucketsOfRepeatedRows(operations));
             retention.evictExcess();
         }
+    }
+
+    @Override
+    public void onHead(CommonHead newHead, List<ObservedRequest> requests) {
+        if (isClosed) {
+            return;
+        }
+        CommonHead previousHead = head;
+        setHead(newHead);
         if (head.checkpointId() > previousHead.checkpointId()) {
             publishCheckpoint();
         }
-        for (ObservedRequest request : entry.requests()) {
+        for (ObservedRequest request : requests) {
             lastRequestCheckpointId = request.checkpointId();
         }
-        listener.onRequests(this, entry.requests());
+        listener.onRequests(this, requests);
         if (head.state() != previousHead.state()) {
             listener.onStateChange();
         }
     }
 
     void onTick() {
+        feed.onTick();
         retention.onTick(head.checkpointId());
         fanOutPacer.onTick(sessions.size());
         retryFailedLoads();
@@ -287,13 +336,32 @@ final class StreamView implements BucketListener {
         buckets.clear();
     }
 
+    private void setHead(CommonHead newHead) {
+        head = newHead;
+        checkpointPoint = ReadPoint.atCheckpoint(newHead);
+    }
+
+    private ShardId getShardId(int shardIndex) {
+        return ShardId.of(streamId, shardIndex, shardHeads.length);
+    }
+
+    private void addUnpublished(BucketState bucket, long firstOpId, long lastOpId) {
+        unpublishedBuckets.merge(
+                bucket,
+                new UnpublishedRange(firstOpId, lastOpId),
+                (earlier, later) ->
+                        new UnpublishedRange(Math.min(earlier.firstOpId(), later.firstOpId()), later.lastOpId()));
+    }
+
     private void publishCheckpoint() {
-        Map<BucketState, Long> changedBuckets = unpublishedBuckets;
+        Map<BucketState, UnpublishedRange> changedBuckets = unpublishedBuckets;
         unpublishedBuckets = new LinkedHashMap<>();
-        changedBuckets.forEach((bucket, lastOpId) -> {
-            fanOutPacer.scheduleSubscribers(bucket);
-            if (lastOpId > head.checkpointId()) {
-                unpublishedBuckets.put(bucket, lastOpId);
+        changedBuckets.forEach((bucket, range) -> {
+            if (range.firstOpId() <= head.checkpointId()) {
+                fanOutPacer.scheduleSubscribers(bucket);
+            }
+            if (range.lastOpId() > head.checkpointId()) {
+                unpublishedBuckets.put(bucket, range);
             }
         });
         scheduleCheckpointWaiters();
@@ -305,15 +373,18 @@ final class StreamView implements BucketListener {
     }
 
     /** Reads everything that the feed will not deliver, unpublished operations included. */
-    private void loadBuckets(List<BucketState> bucketsToLoad) {
-        if (head.hasIncompleteSnapshot() || head.lastOpId() <= head.checkpointId()) {
-            // A snapshot's operations are not needed, because it ends with a gap.
-            loader.loadBuckets(ReadPoint.atCheckpoint(streamId.getOnlyShard(), head), bucketsToLoad);
-        } else {
-            bucketsToLoad.forEach(bucket -> unpublishedBuckets.put(bucket, head.lastOpId()));
-            loader.loadBuckets(
-                    new ReadPoint(streamId.getOnlyShard(), head.position().index(), head.lastOpId()), bucketsToLoad);
+    private void loadBuckets(int shardIndex, List<BucketState> bucketsToLoad) {
+        StreamHead shardHead = shardHeads[shardIndex];
+        // A snapshot's operations are not needed, because it ends with a gap.
+        ReadPoint point = shardHead.hasIncompleteSnapshot() || shardHead.lastOpId() <= shardHead.checkpointId()
+                ? ReadPoint.atCheckpoint(getShardId(shardIndex), shardHead)
+                : ReadPoint.forShard(
+                        getShardId(shardIndex), shardHead.position().index(), shardHead.lastOpId());
+        // After a gap, the next checkpoint can be below that of the head.
+        if (isSuspended || point.throughOpId() > head.checkpointId()) {
+            bucketsToLoad.forEach(bucket -> addUnpublished(bucket, 0, point.throughOpId()));
         }
+        loader.loadBuckets(point, bucketsToLoad);
     }
 
     /**
@@ -328,8 +399,7 @@ final class StreamView implements BucketListener {
         retention.evictBuckets(failedBuckets);
         failedBuckets.stream()
                 .collect(Collectors.groupingBy(bucket -> Buckets.getPartition(bucket.getName())))
-                .values()
-                .forEach(this::loadBuckets);
+                .forEach((partition, group) -> loadBuckets(Buckets.getShardIndex(partition, shardHeads.length), group));
     }
 
     /** A row with many readers is evicted first. It would otherwise make every other client read its edit from storage. */
@@ -369,6 +439,7 @@ final class StreamView implements BucketListener {
         for (BucketState bucket : unusedBuckets) {
             if (bucket.getSubscribers().isEmpty()) {
                 buckets.remove(bucket.getName());
+                unpublishedBuckets.remove(bucket);
                 bucket.cancelLoad();
                 names.add(bucket.getName());
             }

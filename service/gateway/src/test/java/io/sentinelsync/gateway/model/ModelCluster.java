@@ -25,11 +25,13 @@ import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.BucketFeed;
 import io.sentinelsync.stream.feed.BucketListener;
+import io.sentinelsync.stream.feed.CommonCheckpoint;
 import io.sentinelsync.stream.feed.Feeds;
 import io.sentinelsync.stream.feed.InMemoryBucketFeed;
 import io.sentinelsync.stream.feed.PartitionFeed;
@@ -97,10 +99,19 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         return source;
     }
 
-    public synchronized ModelStream createStream() {
-        var stream = new ModelStream(new StreamId((1L << 44) + streams.size()), source, this);
-        streams.put(stream.getId(), stream);
-        return stream;
+    public ModelStream createStream() {
+        return createStream(1);
+    }
+
+    /** Returns shard 0 of a new stream. */
+    public synchronized ModelStream createStream(int shardCount) {
+        var id = new StreamId((1L << 44) + streams.size());
+        List<ModelStream> shards = new ArrayList<>();
+        for (int index = 0; index < shardCount; index++) {
+            shards.add(new ModelStream(ShardId.of(id, index, shardCount), shards, source, this));
+        }
+        streams.put(id, shards.get(0));
+        return shards.get(0);
     }
 
     public RuleSetRecord getRouting() {
@@ -130,7 +141,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
             for (StreamId id : ruleSet.getPossibleStreams(0)) {
                 changes.put(
                         StreamRecord.TABLE.getKey(id),
-                        new StreamRecord(id, ruleSet.name(), 1, ModelSource.RULES, false));
+                        new StreamRecord(id, ruleSet.name(), 1, ModelSource.RULES, false)
+                                .withShardCount(
+                                        streams.containsKey(id)
+                                                ? streams.get(id).getShards().size()
+                                                : 1));
             }
         });
     }
@@ -164,7 +179,8 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         long checkpointId = bumpSentinel();
         streams.values().stream()
                 .filter(stream -> !streamsWithoutQuorum.contains(stream.getId()))
-                .forEach(stream -> stream.consumeEvents(Integer.MAX_VALUE));
+                .flatMap(stream -> stream.getShards().stream())
+                .forEach(shard -> shard.consumeEvents(Integer.MAX_VALUE));
         notifyFeeds();
         return checkpointId;
     }
@@ -229,22 +245,43 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     @Override
     public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
+        return readShard(shardId, ModelStream::getHead);
+    }
+
+    @Override
+    public CompletableFuture<CommonHead> readLatestHead(StreamId streamId, int shardCount) {
+        return shardCount == 1
+                ? Feeds.super.readLatestHead(streamId, 1)
+                : CommonCheckpoint.readHead(
+                        streamId,
+                        shardCount,
+                        (shardId, maxId) -> readShard(shardId, shard -> shard.readCheckpoints(maxId)));
+    }
+
+    private ModelStream getShard(ShardId shardId) {
+        return streams.get(shardId.getStreamId()).getShards().get(shardId.getIndex());
+    }
+
+    private ModelStream getShard(ReadPoint point, String bucket) {
+        return getShard(point.getShardPoint(Buckets.getPartition(bucket)).shardId());
+    }
+
+    private <T> CompletableFuture<T> readShard(ShardId shardId, Function<ModelStream, T> query) {
         StreamId streamId = shardId.getStreamId();
         return callRemotely(() -> {
             headReadActions.forEach(Runnable::run);
             headReadActions.clear();
             checkAvailable(!streamsWithoutQuorum.contains(streamId));
-            return streams.get(streamId).getHead();
+            return query.apply(getShard(shardId));
         });
     }
 
     @Override
     public synchronized BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
-        StreamId streamId = shardId.getStreamId();
         var environment = new InMemoryBucketFeed.Environment() {
             @Override
             public List<FeedEntry> getLog() {
-                return streams.get(streamId).log;
+                return getShard(shardId).log;
             }
 
             @Override
@@ -275,7 +312,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public synchronized CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
         return readStorage(() -> buckets.stream()
-                .map(bucket -> streams.get(point.shardId().getStreamId()).readSummary(point, bucket))
+                .map(bucket -> getShard(point, bucket).readSummary(point, bucket))
                 .toList());
     }
 
@@ -284,8 +321,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
             ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         ranges.forEach(range -> pageReadsByBucket.add(range.bucket()));
         return readStorage(() -> ranges.stream()
-                .map(range -> streams.get(point.shardId().getStreamId())
-                        .readPage(point, range, maxPageOperations, drawFault()))
+                .map(range -> getShard(point, range.bucket()).readPage(point, range, maxPageOperations, drawFault()))
                 .toList());
     }
 

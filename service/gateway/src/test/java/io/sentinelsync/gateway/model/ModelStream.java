@@ -3,12 +3,15 @@ package io.sentinelsync.gateway.model;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.SyncRules;
@@ -20,6 +23,8 @@ import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.DownloadState;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.StorageError;
+import io.sentinelsync.stream.CheckpointPage;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -38,12 +43,23 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.bson.RawBsonDocument;
 
-/** A replicator with its log and its storage. Callers hold the lock of the {@link ModelCluster}, or use one thread. */
+/**
+ * One shard's replicator with its log and its storage. Shard 0 also stands for its stream. Callers hold the lock of the
+ * {@link ModelCluster}, or use one thread.
+ */
 public final class ModelStream {
     public static final SyncRules RULES = RulesCompiler.compileRules(ModelSource.RULES, "rules.yaml", "app");
 
     final List<FeedEntry> log = new ArrayList<>(List.of(new FeedEntry(StreamHead.INITIAL, List.of(), List.of())));
+    private static final int PAGE_RECORD_COUNT = 3;
+
     private final StreamId id;
+    private final ShardId shardId;
+    private final List<ModelStream> shards;
+    private final List<CheckpointRecord> records = new ArrayList<>();
+    private final List<CheckpointRecord> unloggedRecords = new ArrayList<>();
+    private boolean skipsNextCheckpoint;
+    private boolean discardsNextRequest;
     private final ModelSource source;
     private final Metadata metadata;
     private final RowCompressor compressor;
@@ -61,15 +77,52 @@ public final class ModelStream {
     private long lastBumpIdBeforeLift;
     private boolean isSnapshotHeld;
 
-    ModelStream(StreamId id, ModelSource source, Metadata metadata) {
+    /** {@code shards} receives all shards of the stream, this one included. */
+    ModelStream(ShardId shardId, List<ModelStream> shards, ModelSource source, Metadata metadata) {
+        this.shardId = shardId;
+        this.shards = shards;
         this.metadata = metadata;
-        this.id = id;
+        this.id = shardId.getStreamId();
         compressor = new RowCompressor(id, metadata, Runnable::run);
         this.source = source;
     }
 
     public StreamId getId() {
         return id;
+    }
+
+    public List<ModelStream> getShards() {
+        return shards;
+    }
+
+    /** Returns the highest checkpoint that all shards have published, or 0. */
+    public long findCommonCheckpointId() {
+        return shards.size() == 1
+                ? getHead().checkpointId()
+                : Lists.reverse(records).stream()
+                        .filter(record -> shards.stream().allMatch(shard -> shard.records.contains(record)))
+                        .mapToLong(CheckpointRecord::id)
+                        .findFirst()
+                        .orElse(0);
+    }
+
+    /** Passes the next bump without a checkpoint, as a shard does whose operation IDs have overflowed. */
+    public void skipNextCheckpoint() {
+        skipsNextCheckpoint = true;
+    }
+
+    /** Discards the first request of the next bump that has any, as a shard does that has found a change without events. */
+    public void discardNextRequest() {
+        discardsNextRequest = true;
+    }
+
+    CheckpointPage readCheckpoints(long maxId) {
+        return new CheckpointPage(
+                getHead(),
+                Lists.reverse(records).stream()
+                        .filter(record -> record.id() <= maxId)
+                        .limit(PAGE_RECORD_COUNT)
+                        .toList());
     }
 
     public StreamHead getHead() {
@@ -101,9 +154,14 @@ public final class ModelStream {
             } else if (event instanceof ModelSource.Bump bump) {
                 lastBumpId = bump.checkpointId();
                 if (!isSnapshotHeld) {
-                    unansweredRequests.addAll(bump.requests());
-                    if (passFence(bump.checkpointId())) {
+                    unansweredRequests.addAll(selectAnswers(bump));
+                    if (skipsNextCheckpoint) {
+                        skipsNextCheckpoint = false;
+                    } else if (passFence(bump.checkpointId())) {
                         checkpointId = bump.checkpointId();
+                        if (shards.size() > 1) {
+                            unloggedRecords.add(new CheckpointRecord(checkpointId, ~checkpointId, appliedRevision));
+                        }
                         requests.addAll(unansweredRequests);
                         unansweredRequests.clear();
                     }
@@ -120,6 +178,17 @@ public final class ModelStream {
                 requests);
     }
 
+    private List<ObservedRequest> selectAnswers(ModelSource.Bump bump) {
+        List<ObservedRequest> requests = bump.requests();
+        if (discardsNextRequest && !requests.isEmpty()) {
+            discardsNextRequest = false;
+            return requests.subList(1, requests.size());
+        }
+        return shardId.getIndex() == 0 || requests.isEmpty()
+                ? requests
+                : List.of(ObservedRequest.forWholeBump(bump.checkpointId()));
+    }
+
     public void startResnapshot() {
         if (getHead().state() == StreamState.STREAMING) {
             isSnapshotHeld = true;
@@ -127,11 +196,11 @@ public final class ModelStream {
         }
     }
 
-    /** Adds the next revision to the metadata and scans with it. The snapshot lasts until {@link #finishResnapshot}. */
+    /** Adds the next revision to the metadata and scans every shard with it. A snapshot lasts until {@link #finishResnapshot}. */
     public void changeRules() {
-        consumeEvents(Integer.MAX_VALUE);
+        shards.forEach(shard -> shard.consumeEvents(Integer.MAX_VALUE));
         source.recordRulesChange();
-        appliedRevision++;
+        shards.forEach(shard -> shard.appliedRevision++);
         var next = new StreamRules(
                 new StreamId(appliedRevision),
                 appliedRevision,
@@ -144,7 +213,11 @@ public final class ModelStream {
                 .withPublished(getHead().rules().published())
                 .withRevision(next, false));
         metadata.update((metadataView, changes) -> changes.put(StreamRecord.TABLE.getKey(id), record));
-        rules = record.compileRules(next, "app");
+        shards.forEach(shard -> shard.scanWithRules(record.compileRules(next, "app")));
+    }
+
+    private void scanWithRules(SyncRules newRules) {
+        rules = newRules;
         isSnapshotHeld = true;
         appendEntry(getHead().checkpointId(), StreamState.RESNAPSHOTTING, List.of(), List.of());
         List<Operation> operations = new ArrayList<>();
@@ -169,9 +242,9 @@ public final class ModelStream {
         appendEntry(getHead().checkpointId(), StreamState.RETIRED, List.of(), List.of());
     }
 
-    /** Compacts through the last checkpoint, which is far more aggressive than real storage. */
+    /** Compacts through the common checkpoint, which is far more aggressive than real storage. */
     public void compactStorage() {
-        compactionHorizon = getHead().checkpointId();
+        compactionHorizon = findCommonCheckpointId();
     }
 
     /** Raises the resume floor to the last checkpoint, which also drops the REMOVEs up to it. */
@@ -235,7 +308,10 @@ public final class ModelStream {
         }
         // A replica may have applied nothing after the read point's log index.
         long throughOpId = Math.min(
-                point.throughOpId(), log.get((int) point.logIndex()).head().lastOpId());
+                point.throughOpId(),
+                log.get((int) point.getShardPoint(Buckets.getPartition(bucket)).logIndex())
+                        .head()
+                        .lastOpId());
         return operationsByBucket.get(bucket).stream()
                 .filter(operation -> operation.opId() <= throughOpId)
                 .toList();
@@ -244,11 +320,10 @@ public final class ModelStream {
     /** Lifts a fence below {@code bumpId}, and returns whether that bump may be a checkpoint. */
     private boolean passFence(long bumpId) {
         SentinelEpoch epoch = SentinelEpoch.readFrom(metadata.getView());
-        if (bumpId > epoch.findMaxCheckpointId(id.getOnlyShard()).orElse(Long.MAX_VALUE)) {
+        if (bumpId > epoch.findMaxCheckpointId(shardId).orElse(Long.MAX_VALUE)) {
             lastBumpIdBeforeLift = source.getLastCheckpointId();
             metadata.update((metadataView, changes) -> changes.put(
-                    SentinelEpoch.KEY,
-                    epoch.liftFence(epoch.findFence(id.getOnlyShard()).orElseThrow())));
+                    SentinelEpoch.KEY, epoch.liftFence(epoch.findFence(shardId).orElseThrow())));
         }
         return bumpId > lastBumpIdBeforeLift;
     }
@@ -260,7 +335,9 @@ public final class ModelStream {
             String json = Json.encode(Map.of("_id", write.id(), "owner", write.owner(), "content", write.content()))
                     .toUtf8();
             var bson = RawBsonDocument.parse(json).getByteBuffer();
-            rows = rules.evaluateDocument(write.collection(), Bytes.wrap(bson.array(), 0, bson.remaining()));
+            rows = rules.evaluateDocument(write.collection(), Bytes.wrap(bson.array(), 0, bson.remaining())).stream()
+                    .filter(row -> shardId.ownsBucket(row.bucket()))
+                    .toList();
         }
 
         for (BucketRow previous : Objects.requireNonNullElse(
@@ -299,6 +376,9 @@ public final class ModelStream {
                 new StreamHead(
                         new LogPosition(log.size(), 0), lastOpId, checkpointId, checkpointIndex, state, revisions),
                 operations,
-                requests));
+                requests,
+                List.copyOf(unloggedRecords)));
+        records.addAll(unloggedRecords);
+        unloggedRecords.clear();
     }
 }

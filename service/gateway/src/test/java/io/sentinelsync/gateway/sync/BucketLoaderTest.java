@@ -19,7 +19,7 @@ class BucketLoaderTest {
         simulation.publishCheckpoint();
         simulation.connectClient("ana");
         StreamView view = simulation.actors.get(0).getRouter().getView(simulation.firstStream.getId());
-        ReadPoint point = ReadPoint.atCheckpoint(view.getStreamId().getOnlyShard(), view.getHead());
+        ReadPoint point = view.getCheckpointPoint();
         String name = simulation.cluster.findPagedLookup();
         var summaries = simulation.cluster.readSummaries(point, List.of(name));
         simulation.deliverMessages();
@@ -42,8 +42,7 @@ class BucketLoaderTest {
         simulation.cluster.setFaultProbability(1);
 
         loader.loadBuckets(
-                ReadPoint.atCheckpoint(view.getStreamId().getOnlyShard(), view.getHead()),
-                List.of(new BucketState(view, "first"), new BucketState(view, "second")));
+                view.getCheckpointPoint(), List.of(new BucketState(view, "first"), new BucketState(view, "second")));
         simulation.deliverMessages();
 
         assertThat(failures).hasSize(2);

@@ -1,5 +1,8 @@
 package io.sentinelsync.gateway.sync;
 
+import io.sentinelsync.gateway.GatewayLimits;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,13 +20,14 @@ import org.junit.jupiter.api.Test;
 
 /** Set the system property {@code gateway.seedCount} for a longer run. A failure names its seed. */
 class RandomizedSyncTest {
-    @Test
-    void keepsCheckpointsWholeAndMonotonicAndDeliversEveryAnswerUnderFaults() {
+    @ParameterizedTest
+@ValueSource(ints = {1, 4})
+void keepsCheckpointsWholeAndMonotonicAndDeliversEveryAnswerUnderFaults(int shardCount) {
         int answerCount = IntStream.range(0, Integer.getInteger("gateway.seedCount", 500))
                 .parallel()
                 .map(seed -> {
                     try {
-                        return new Scenario(seed).runAndCountAnswers();
+                        return new Scenario(seed, shardCount).runAndCountAnswers();
                     } catch (RuntimeException | AssertionError e) {
                         throw new AssertionError("The scenario failed with seed=" + seed, e);
                     }
@@ -43,8 +47,11 @@ class RandomizedSyncTest {
         /** The active stream, then the candidate if there is one. */
         private final List<ModelStream> streams = new ArrayList<>();
 
-        Scenario(long seed) {
-            simulation = new Simulation(seed);
+        /** With several shards, a migration's candidate has either that many or one. */
+private final int shardCount;
+
+Scenario(long seed, int shardCount) { this.shardCount = shardCount;
+simulation = new Simulation(seed, GatewayLimits.createDefault(), shardCount);
             random = simulation.random;
             streams.add(simulation.firstStream);
             for (int index = 0; index < 7; index++) {
@@ -80,8 +87,7 @@ class RandomizedSyncTest {
 
         private void runStep(int kind) {
             SimulatedClient syncClient = selectRandom(clients);
-            ModelStream stream = selectRandom(streams);
-            String crew = "crew" + random.nextInt(3);
+            ModelStream stream = selectShard(selectRandom(streams)); String crew = "crew" + random.nextInt(3);
             switch (kind) {
                 case 0, 1 -> writeDocument("jobs", syncClient.userId, "job " + random.nextInt());
                 case 2, 3 -> writeDocument("shifts", crew, "shift " + random.nextInt());
@@ -105,12 +111,23 @@ class RandomizedSyncTest {
                                     stream::compactStorage,
                                     syncClient::disconnect))
                             .run();
-                case 12 -> stream.finishResnapshot();
+                case 12 -> stream.getShards().forEach(ModelStream::finishResnapshot);
                 case 9 -> advanceMigration();
                 case 14, 15, 16, 17 -> simulation.cluster.bumpSentinel();
-                default -> stream.consumeEvents(1 + random.nextInt(12));
-            }
-        }
+                default -> consumeEvents(stream); } }
+
+private ModelStream selectShard(ModelStream stream) { return stream.getShards().size() == 1 ? stream : selectRandom(stream.getShards()); }
+
+private void consumeEvents(ModelStream selected) {
+selected.consumeEvents(1 + random.nextInt(12));
+if (selected.getShards().size() > 1) {
+switch (random.nextInt(10)) {
+case 0 -> selected.skipNextCheckpoint();
+case 1 -> selected.discardNextRequest();
+default -> selected.getShards().forEach(shard -> shard.consumeEvents(random.nextInt(12)));
+}
+}
+}
 
         private void writeDocument(String collection, String owner, String content) {
             simulation.source.writeDocument(
@@ -120,8 +137,8 @@ class RandomizedSyncTest {
         private void advanceMigration() {
             int permille = simulation.cluster.getRouting().candidatePermille();
             if (streams.size() == 1) {
-                streams.add(simulation.cluster.createStream());
-                streams.get(1).consumeEvents(Integer.MAX_VALUE);
+                streams.add(simulation.cluster.createStream(shardCount == 1 || random.nextInt(3) == 0 ? 1 : shardCount));
+streams.get(1).getShards().forEach(shard -> shard.consumeEvents(Integer.MAX_VALUE));
                 return;
             }
             ModelStream unrouted = streams.get(permille == 0 ? 1 : 0);
@@ -130,11 +147,11 @@ class RandomizedSyncTest {
                 simulation.cluster.routeToStream(
                         streams.get(0),
                         Math.max(
-                                unrouted.getHead().checkpointId(),
+                                unrouted.getShards().stream().mapToLong(shard -> shard.getHead().checkpointId()).max().orElseThrow(),
                                 simulation.cluster.getRouting().checkpointLowerBound()));
                 simulation.cluster.removeQuorum(unrouted);
             } else if (permille % 1000 == 0 && random.nextInt(3) == 0) {
-                unrouted.sealLog();
+                unrouted.getShards().forEach(ModelStream::sealLog);
             } else {
                 simulation.cluster.routeToCandidate(streams.get(1), selectRandom(List.of(0, 500, 1000, 1000)));
             }
@@ -142,7 +159,7 @@ class RandomizedSyncTest {
 
         private void endFaults() {
             simulation.cluster.setFaultProbability(0);
-            streams.forEach(ModelStream::finishResnapshot);
+            streams.forEach(stream -> stream.getShards().forEach(ModelStream::finishResnapshot));
             clients.forEach(syncClient -> syncClient.setPaused(false));
             for (int second = 0; second < 15; second++) {
                 clients.stream()

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +61,7 @@ class StreamViewTest {
                         Bytes.EMPTY,
                         index == 0 ? Bytes.fromUtf8("edit") : sharedRow))
                 .toList();
-        view.onEntry(new FeedEntry(view.getHead(), operations, List.of()));
+        view.onOperations(0, operations, simulation.firstStream.getHead());
         assertThat(buckets.get(0).findLine(0, firstOpId)).isNotNull();
         assertThat(buckets.get(399).findLine(0, firstOpId + 399)).isNull();
     }
@@ -84,7 +83,7 @@ class StreamViewTest {
                         message.slice(3, 2)))
                 .toList();
 
-        view.onEntry(new FeedEntry(view.getHead(), operations, List.of()));
+        view.onOperations(0, operations, simulation.firstStream.getHead());
 
         List<Operation> retained =
                 buckets.stream().map(BucketState::getOldestOperation).toList();

@@ -13,6 +13,7 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.ShardReadPoint;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.protocol.NodeCalls;
@@ -20,6 +21,7 @@ import io.sentinelsync.storage.protocol.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sends reads to replicas, with one request per node, hedging and retries. Thread-safe. */
+/** Sends reads to replicas, with one request per node and shard, hedging and retries. Thread-safe. */
 public final class ReplicaRouter {
     private static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(3000);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
@@ -50,20 +52,22 @@ public final class ReplicaRouter {
     }
 
     /**
-     * Returns the result of each item of {@code request}, in order.
+     * Returns the result of each of {@code queries}, in order.
      *
      * @param hedgeDelay how long a replica has before the next one is asked as well
      */
     public <T, R> CompletableFuture<List<R>> readItems(
             RpcMethod<ReadRequest<T>, List<Optional<R>>> method,
-            ReadRequest<T> request,
+            ReadPoint point,
+            List<T> queries,
+            int maxBytes,
             Function<T, String> bucketOfItem,
             HedgeDelay hedgeDelay) {
-        if (request.items().isEmpty()) {
+        if (queries.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        var read = new Read<>(method, request, bucketOfItem, hedgeDelay);
-        read.dispatchItems(read.items, request.maxBytes());
+        var read = new Read<>(method, point, queries, bucketOfItem, hedgeDelay);
+        read.dispatchItems(read.items, maxBytes);
         return read.result;
     }
 
@@ -81,6 +85,8 @@ public final class ReplicaRouter {
         }
         return chosenNodes.contains(nodeId) ? 1 : 2;
     }
+
+    private record Replica(NodeId nodeId, ShardReadPoint point) {}
 
     private static final class Item<T, R> {
         final T query;
@@ -115,13 +121,14 @@ public final class ReplicaRouter {
 
         Read(
                 RpcMethod<ReadRequest<T>, List<Optional<R>>> method,
-                ReadRequest<T> request,
+                ReadPoint point,
+                List<T> queries,
                 Function<T, String> bucketOfItem,
                 HedgeDelay hedgeDelay) {
             this.method = method;
             this.hedgeDelay = hedgeDelay;
-            point = request.point();
-            items = request.items().stream()
+            this.point = point;
+            items = queries.stream()
                     .map(query -> new Item<T, R>(query, Buckets.getPartition(bucketOfItem.apply(query))))
                     .toList();
             unansweredCount = items.size();
@@ -135,7 +142,8 @@ public final class ReplicaRouter {
             }
             MetadataView metadata = cluster.metadata().getView();
             PartitionMap map = PartitionMap.readFrom(metadata);
-            Map<NodeId, List<Item<T, R>>> groups = new HashMap<>();
+            Map<Replica, List<Item<T, R>>> groups = new HashMap<>();
+            Set<NodeId> chosenNodes = new HashSet<>();
             List<Item<T, R>> exhausted = new ArrayList<>();
             synchronized (this) {
                 for (Item<T, R> item : candidates) {
@@ -143,19 +151,25 @@ public final class ReplicaRouter {
                         continue;
                     }
                     NodeId nodeId = chooseNode(
-                            item, map.assignments().get(item.partition).listNodes(), groups.keySet());
+                            item, map.assignments().get(item.partition).listNodes(), chosenNodes);
                     if (nodeId == null) {
                         item.askedNodes.retainAll(pendingNodes);
                         exhausted.add(item);
                     } else {
                         item.askedNodes.add(nodeId);
-                        groups.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(item);
+                        chosenNodes.add(nodeId);
+                        groups.computeIfAbsent(
+                                        new Replica(nodeId, point.getShardPoint(item.partition)),
+                                        key -> new ArrayList<>())
+                                .add(item);
                     }
                 }
-                pendingNodes.addAll(groups.keySet());
+                for (Replica replica : groups.keySet()) {
+                    pendingNodes.add(replica.nodeId());
+                }
             }
             int groupBytes = maxBytes / Math.max(1, groups.size() + (exhausted.isEmpty() ? 0 : 1));
-            groups.forEach((nodeId, group) -> callNode(metadata, nodeId, group, groupBytes));
+            groups.forEach((replica, group) -> callReplica(metadata, replica, group, groupBytes));
             if (!exhausted.isEmpty()) {
                 Futures.ignoreResult(scheduleTask(RETRY_DELAY, () -> dispatchItems(exhausted, groupBytes)));
             }
@@ -179,7 +193,8 @@ public final class ReplicaRouter {
             return bestNode;
         }
 
-        private void callNode(MetadataView metadata, NodeId nodeId, List<Item<T, R>> group, int maxBytes) {
+        private void callReplica(MetadataView metadata, Replica replica, List<Item<T, R>> group, int maxBytes) {
+            NodeId nodeId = replica.nodeId();
             // The hedge timer and a failure share one follow-up, so the number of requests in flight cannot multiply.
             var followedUp = new AtomicBoolean();
             Runnable followUp = () -> {
@@ -191,7 +206,7 @@ public final class ReplicaRouter {
             Future<?> hedgeTimer = scheduleTask(hedgeDelay.getDelay(), followUp);
             long sentAtNanos = System.nanoTime();
             var request = new ReadRequest<>(
-                    point, group.stream().map(item -> item.query).toList(), maxBytes);
+                    replica.point(), group.stream().map(item -> item.query).toList(), maxBytes);
             Futures.onCompletion(
                     NodeCalls.callNode(cluster.rpc(), metadata, nodeId, method, request, CALL_TIMEOUT),
                     (answers, failure) -> {
@@ -235,9 +250,9 @@ public final class ReplicaRouter {
         private void failRead() {
             result.completeExceptionally(new ServiceException(
                     StorageError.STORAGE_UNAVAILABLE,
-                    ("No storage replica answered for streamId=%s at logIndex=%d within %d s (%s). Clients cannot catch up until one does. "
+                    ("No storage replica answered for streamId=%s at logIndexes=%s within %d s (%s). Clients cannot catch up until one does. "
                                     + "Remedy: restart or replace the failed storage nodes.")
-                            .formatted(point.shardId(), point.logIndex(), READ_TIMEOUT.toSeconds(), lastFailure)));
+                            .formatted(point.streamId(), point.logIndexes(), READ_TIMEOUT.toSeconds(), lastFailure)));
         }
 
         private Future<?> scheduleTask(Duration delay, Runnable task) {

@@ -29,7 +29,7 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
     /**
      * Drops the leaving nodes of each partition whose owners all have a current copy for every stream.
      *
-     * @param recentIndexes a recent log index of each stream. A replica below it can be behind the purged log
+     * @param recentIndexes a recent log index of each shard. A replica below it can be behind the purged log
      */
     public PartitionMap releaseLeavingNodes(Map<ShardId, Long> recentIndexes) {
         PartitionMap map = PartitionMap.readFrom(metadata);
@@ -44,13 +44,14 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
     }
 
     /** Returns the partitions whose nodes all lack a usable copy, or are unreachable and due for replacement. */
-    public List<Integer> findLostPartitions(ShardId shardId) {
+    public List<Integer> findLostPartitions(StreamRecord stream) {
         PartitionMap map = PartitionMap.readFrom(metadata);
         return IntStream.range(0, Buckets.PARTITION_COUNT)
                 .filter(partition -> {
                     List<NodeId> nodes = map.assignments().get(partition).listNodes();
                     return !nodes.isEmpty()
-                            && nodes.stream().allMatch(nodeId -> isCopyAbsent(nodeId, shardId, partition));
+                            && nodes.stream()
+                                    .allMatch(nodeId -> isCopyAbsent(nodeId, stream.getShard(partition), partition));
                 })
                 .boxed()
                 .toList();
@@ -65,10 +66,10 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
                 .filter(node -> node.hasRole(Role.STORAGE) && node.lifecycle() != NodeLifecycle.REMOVING)
                 .count();
         var underReplicated = new BitSet();
-        for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
+        for (ShardId shardId : StreamRecord.listAllShards(metadata)) {
             int[] copyCounts = new int[Buckets.PARTITION_COUNT];
             List<ReplicaStatistics> replicas = statistics.values().stream()
-                    .flatMap(node -> node.findReplica(stream.getOnlyShard()).stream())
+                    .flatMap(node -> node.findReplica(shardId).stream())
                     .toList();
             // A replica on an empty disk claims its partitions at index 0, until it learns that the log is purged.
             boolean isNewStream = replicas.stream().allMatch(replica -> replica.appliedIndex() == 0);
@@ -76,6 +77,7 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
                     .filter(replica -> !replica.behindLog() && (isNewStream || replica.appliedIndex() > 0))
                     .forEach(replica -> replica.partitions().forEach(partition -> copyCounts[partition]++));
             IntStream.range(0, copyCounts.length)
+                    .filter(shardId::ownsPartition)
                     .filter(partition -> copyCounts[partition] < Math.min(copyCount, nodeCount))
                     .forEach(underReplicated::set);
         }
@@ -91,8 +93,8 @@ public record CopyInventory(MetadataView metadata, Map<NodeId, NodeStatistics> s
                 return false;
             }
             for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
-                long recentIndex = recentIndexes.getOrDefault(stream.getOnlyShard(), Long.MAX_VALUE);
-                boolean isCurrent = findReplica(owner, stream.getOnlyShard())
+                long recentIndex = recentIndexes.getOrDefault(stream.getShard(partition), Long.MAX_VALUE);
+                boolean isCurrent = findReplica(owner, stream.getShard(partition))
                         .filter(replica ->
                                 replica.partitions().contains(partition) && replica.appliedIndex() >= recentIndex)
                         .isPresent();

@@ -35,12 +35,10 @@ public record ResumeFloor(StreamId streamId, long checkpointId, int revision) {
                 || (published > stream.getLatestRules().revision() && !metadata.isEnabled(FeatureLevel.LEVEL_6));
     }
 
-    /** Stores the floor at the checkpoint of {@code head}, unless this one is higher. */
-    public void raiseTo(StreamHead head, MetadataChanges changes) {
+    /** Stores the floor at {@code newCheckpointId}, which was published with {@code publishedRevision}, unless this one is higher. */
+    public void raiseTo(long newCheckpointId, int publishedRevision, MetadataChanges changes) {
         var raised = new ResumeFloor(
-                streamId,
-                Math.max(checkpointId, head.checkpointId()),
-                Math.max(revision, head.rules().published()));
+                streamId, Math.max(checkpointId, newCheckpointId), Math.max(revision, publishedRevision));
         if (!raised.equals(this)) {
             changes.put(TABLE.getKey(streamId), raised);
         }

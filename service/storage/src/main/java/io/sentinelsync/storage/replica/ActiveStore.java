@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
@@ -92,7 +93,10 @@ final class ActiveStore {
         NodeId nodeId = environment.cluster.nodeId();
         Assignment target = map.version() == assignment.mapVersion()
                 ? assignment
-                : new Assignment(map.version(), map.findOwnedPartitions(nodeId), map.findAssignedPartitions(nodeId));
+                : new Assignment(
+                        map.version(),
+                        selectOwnPartitions(map.findOwnedPartitions(nodeId)),
+                        selectOwnPartitions(map.findAssignedPartitions(nodeId)));
         BitSet surplus = PartitionSets.subtract(store.getPartitions().getComplete(), target.assigned());
         if (!surplus.isEmpty()) {
             store.dropPartitions(surplus);
@@ -120,7 +124,18 @@ final class ActiveStore {
         if (floorUpdate.isDone() && floor.exposesUncheckedHistory(metadata, store.getHead())) {
             floorUpdate = raiseFloor(store.getHead());
         }
-        maintenance.startDueTasks(floor.checkpointId());
+        maintenance.startDueTasks(
+                floor.checkpointId(),
+                shardId.getCount() == 1
+                        ? Long.MAX_VALUE
+                        : RetainedCheckpoint.readFrom(metadata, shardId.getStreamId())
+                                .checkpointId());
+    }
+
+    private BitSet selectOwnPartitions(BitSet partitions) {
+        var selected = new BitSet();
+        partitions.stream().filter(shardId::ownsPartition).forEach(selected::set);
+        return selected;
     }
 
     boolean isAtStart() {
@@ -244,7 +259,7 @@ final class ActiveStore {
         return environment.cluster.metadata().update((metadata, changes) -> {
             ResumeFloor floor = ResumeFloor.readFrom(metadata, shardId.getStreamId());
             if (floor.exposesUncheckedHistory(metadata, head)) {
-                floor.raiseTo(head, changes);
+                floor.raiseTo(head.checkpointId(), head.rules().published(), changes);
             }
         });
     }

@@ -7,7 +7,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.Rpc;
-import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.ShardReadPoint;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.StoreView;
@@ -97,7 +97,7 @@ public final class RequestHandlers implements AutoCloseable {
     }
 
     private <R> CompletableFuture<R> serveRead(
-            Pool pool, ReadPoint point, BiFunction<StoreView, CompactionBounds, R> query) {
+            Pool pool, ShardReadPoint point, BiFunction<StoreView, CompactionBounds, R> query) {
         ActiveStore store = getStore(point.shardId());
         if (!pool.permits().tryAcquire()) {
             throw createOverloadError();

@@ -106,9 +106,14 @@ final class StoreMaintenance {
         droppedPartitionCount += partitionCount;
     }
 
-    /** Starts the tasks that are due. {@code requestedFloorOpId} is the floor that an operator has set, or 0. */
-    void startDueTasks(long requestedFloorOpId) {
-        advanceBounds(requestedFloorOpId);
+    /**
+     * Starts the tasks that are due.
+     *
+     * @param requestedFloorOpId the floor that an operator has set, or 0
+     * @param retainedCheckpointId clients can need this checkpoint however far the store has advanced, because another shard lags (S4)
+     */
+    void startDueTasks(long requestedFloorOpId, long retainedCheckpointId) {
+        advanceBounds(requestedFloorOpId, Math.min(store.getHead().checkpointId(), retainedCheckpointId));
         // Even a task that frees space writes first.
         if (environment.diskBudget.isExhausted()) {
             return;
@@ -180,8 +185,7 @@ final class StoreMaintenance {
     }
 
     /** Both bounds are published checkpoints, so a wrong clock changes how much is retained but no answer (I2). */
-    private void advanceBounds(long requestedFloorOpId) {
-        long checkpointId = store.getHead().checkpointId();
+    private void advanceBounds(long requestedFloorOpId, long checkpointId) {
         long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         long wallClockMillis = System.currentTimeMillis();
         horizonTimeline.recordCheckpoint(monotonicMillis, checkpointId);

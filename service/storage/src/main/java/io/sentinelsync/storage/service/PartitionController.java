@@ -1,5 +1,6 @@
 package io.sentinelsync.storage.service;
 
+import com.google.common.collect.Streams;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
@@ -8,6 +9,7 @@ import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.DaemonThreads;
@@ -15,6 +17,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.LostStream;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.StorageSettings;
@@ -35,7 +38,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +58,7 @@ public final class PartitionController implements AutoCloseable {
     private final int copyCount;
     private final ScheduledExecutorService executor =
             Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("storage-controller-%d"));
-    private final Map<ShardId, Integer> lossCounts = new HashMap<>();
+    private final Map<StreamId, Integer> lossCounts = new HashMap<>();
     private final Map<ShardId, Long> headIndexes = new ConcurrentHashMap<>();
     private final AtomicInteger underReplicatedCount = new AtomicInteger();
     private long plannedMetadataVersion = -1;
@@ -118,14 +120,16 @@ public final class PartitionController implements AutoCloseable {
                 changes.put(NodeRecord.TABLE.getKey(node.id()), node.withoutRole(Role.STORAGE));
             }
         }
-        Stream.concat(
+        Streams.concat(
                         metadata.list(LostStream.TABLE).stream().map(LostStream::streamId),
-                        metadata.list(ResumeFloor.TABLE).stream().map(ResumeFloor::streamId))
+                        metadata.list(ResumeFloor.TABLE).stream().map(ResumeFloor::streamId),
+                        metadata.list(RetainedCheckpoint.TABLE).stream().map(RetainedCheckpoint::streamId))
                 .filter(streamId ->
                         metadata.get(StreamRecord.TABLE.getKey(streamId)).isEmpty())
                 .forEach(streamId -> {
                     changes.remove(LostStream.TABLE.getKey(streamId));
                     changes.remove(ResumeFloor.TABLE.getKey(streamId));
+                    changes.remove(RetainedCheckpoint.TABLE.getKey(streamId));
                 });
     }
 
@@ -135,39 +139,38 @@ public final class PartitionController implements AutoCloseable {
         headIndexes.clear();
         if (PartitionMap.readFrom(metadata).countMovingPartitions() > 0) {
             // The next inspection uses these, when a healthy replica has had time to reach them.
-            for (StreamRecord stream : metadata.list(StreamRecord.TABLE)) {
+            for (ShardId shardId : StreamRecord.listAllShards(metadata)) {
                 Futures.onSuccess(
-                        feeds.readLatestHead(stream.getOnlyShard()),
-                        head -> headIndexes.put(
-                                stream.getOnlyShard(), head.position().index()));
+                        feeds.readLatestHead(shardId),
+                        head -> headIndexes.put(shardId, head.position().index()));
             }
         }
         CopyInventory inventory = NodeCalls.collectInventory(cluster, metadata).join();
         underReplicatedCount.set(inventory.countUnderReplicatedPartitions(copyCount));
         lossCounts
                 .keySet()
-                .removeIf(shardId -> StreamRecord.findByShard(metadata, shardId).isEmpty());
+                .removeIf(streamId ->
+                        metadata.get(StreamRecord.TABLE.getKey(streamId)).isEmpty());
         metadata.list(StreamRecord.TABLE)
-                .forEach(stream ->
-                        updateLoss(stream.getOnlyShard(), inventory.findLostPartitions(stream.getOnlyShard())));
+                .forEach(stream -> updateLoss(stream.id(), inventory.findLostPartitions(stream)));
         replaceMap(metadata, inventory.releaseLeavingNodes(recentIndexes));
     }
 
-    private void updateLoss(ShardId shardId, List<Integer> lostPartitions) {
-        MetadataKey<LostStream> key = LostStream.TABLE.getKey(shardId.getStreamId());
+    private void updateLoss(StreamId streamId, List<Integer> lostPartitions) {
+        MetadataKey<LostStream> key = LostStream.TABLE.getKey(streamId);
         if (lostPartitions.isEmpty()) {
-            lossCounts.remove(shardId);
+            lossCounts.remove(streamId);
             return;
         }
-        var loss = new LostStream(shardId.getStreamId(), lostPartitions);
-        if (lossCounts.merge(shardId, 1, Integer::sum) >= INSPECTIONS_BEFORE_LOSS
+        var loss = new LostStream(streamId, lostPartitions);
+        if (lossCounts.merge(streamId, 1, Integer::sum) >= INSPECTIONS_BEFORE_LOSS
                 && !cluster.metadata().getView().get(key).equals(Optional.of(loss))) {
             cluster.metadata()
                     .update((metadata, changes) -> changes.put(key, loss))
                     .join();
             events.recordEvent(
                     StorageError.PARTITION_LOST,
-                    shardId.getStreamId(),
+                    streamId,
                     "No copy of partitionCount=%d remains. The stream is rebuilt from the source under a new ID; clients keep their data and then download it again."
                             .formatted(lostPartitions.size()));
         }

@@ -8,7 +8,7 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
-import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.ShardReadPoint;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.RowCursor;
 import io.sentinelsync.storage.engine.RowPage;
@@ -101,7 +101,7 @@ public final class ReplicaVerifier {
             pages.clear();
             failure = "";
             var request = new ReadRequest<>(
-                    ReadPoint.atCheckpoint(
+                    ShardReadPoint.atCheckpoint(
                             shardId, feeds.readLatestHead(shardId).join()),
                     List.of(cursor),
                     0);

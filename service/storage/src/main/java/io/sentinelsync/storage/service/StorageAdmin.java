@@ -2,6 +2,7 @@ package io.sentinelsync.storage.service;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.NodeStatistics;
@@ -50,10 +51,13 @@ public final class StorageAdmin {
      * has changed since its position.
      */
     public CompletableFuture<Long> expireHistory(StreamId streamId) {
-        return feeds.readLatestHead(streamId.getOnlyShard())
+        return feeds.readLatestHead(
+                        streamId,
+                        StreamRecord.listShards(cluster.metadata().getView(), streamId)
+                                .size())
                 .thenCompose(head -> cluster.metadata()
-                        .update((metadata, changes) ->
-                                ResumeFloor.readFrom(metadata, streamId).raiseTo(head, changes))
+                        .update((metadata, changes) -> ResumeFloor.readFrom(metadata, streamId)
+                                .raiseTo(head.checkpointId(), head.rules().published(), changes))
                         .thenCompose(metadata -> awaitFloor(streamId, head.checkpointId(), FLOOR_POLL_COUNT)));
     }
 
@@ -62,7 +66,9 @@ public final class StorageAdmin {
                 .thenComposeAsync(
                         inventory -> {
                             boolean isPending = inventory.statistics().values().stream()
-                                    .flatMap(node -> node.findReplica(streamId.getOnlyShard()).stream())
+                                    .flatMap(node -> node.replicas().stream())
+                                    .filter(replica ->
+                                            replica.shardId().getStreamId().equals(streamId))
                                     .anyMatch(replica -> replica.floorOpId() < floorOpId);
                             if (isPending && remainingPollCount == 0) {
                                 throw new ServiceException(

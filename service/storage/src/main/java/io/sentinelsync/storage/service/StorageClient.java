@@ -8,7 +8,6 @@ import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.storage.client.HedgeDelay;
 import io.sentinelsync.storage.client.ReplicaRouter;
-import io.sentinelsync.storage.protocol.ReadRequest;
 import io.sentinelsync.storage.protocol.StorageMethods;
 import java.time.Duration;
 import java.util.List;
@@ -29,19 +28,12 @@ public final class StorageClient implements BucketReader {
 
     @Override
     public CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
-        return router.readItems(
-                StorageMethods.READ_SUMMARIES,
-                new ReadRequest<>(point, buckets, 0),
-                bucket -> bucket,
-                summaryHedgeDelay);
+        return router.readItems(StorageMethods.READ_SUMMARIES, point, buckets, 0, bucket -> bucket, summaryHedgeDelay);
     }
 
     @Override
     public CompletableFuture<List<BucketPage>> readPages(ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         return router.readItems(
-                StorageMethods.READ_PAGES,
-                new ReadRequest<>(point, ranges, maxBytes),
-                BucketRange::bucket,
-                pageHedgeDelay);
+                StorageMethods.READ_PAGES, point, ranges, maxBytes, BucketRange::bucket, pageHedgeDelay);
     }
 }

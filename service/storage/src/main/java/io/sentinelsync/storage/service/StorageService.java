@@ -28,10 +28,12 @@ import io.sentinelsync.storage.replica.ReplicaEnvironment;
 import io.sentinelsync.storage.replica.RequestHandlers;
 import io.sentinelsync.storage.replica.StreamReplica;
 import io.sentinelsync.stream.feed.Feeds;
+import io.sentinelsync.stream.feed.StorageProgress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,13 +48,14 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The storage role of a node: one replica per stream in the metadata, and the procedures that read them. */
+/** The storage role of a node: one replica per stream shard in the metadata, and the procedures that read them. */
 public final class StorageService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageService.class);
     private static final String DIRECTORY_PREFIX = "buckets-";
 
     private final ClusterClient cluster;
     private final MeterRegistry meters;
+    private final Feeds feeds;
     private final Path directory;
     private final ReplicaEnvironment environment;
     private final RequestHandlers handlers;
@@ -77,6 +80,7 @@ public final class StorageService implements AutoCloseable {
             StorageSettings settings) {
         this.cluster = cluster;
         this.meters = meters;
+        this.feeds = feeds;
         directory = settings.directory();
         environment = new ReplicaEnvironment(
                 cluster, events, meters, diskBudget, backgroundBudget, onFatalError, feeds, resources, settings);
@@ -121,14 +125,30 @@ public final class StorageService implements AutoCloseable {
         if (closed) {
             return;
         }
-        Set<ShardId> shardIds = metadata.list(StreamRecord.TABLE).stream()
-                .map(StreamRecord::getOnlyShard)
-                .collect(Collectors.toSet());
+        Set<ShardId> shardIds = listStoredShards(metadata);
         Sets.difference(replicas.keySet(), shardIds).immutableCopy().forEach(shardId -> stopReplica(shardId, true));
-        for (ShardId shardId : shardIds) {
-            replicas.computeIfAbsent(shardId, id -> new StreamReplica(environment, id, getStoreDirectory(id)))
-                    .requestReconciliation();
+        for (ShardId shardId : StreamRecord.listAllShards(metadata)) {
+            if (stoppingReplicas.containsKey(shardId)) {
+                // The previous replica still deletes the directory. Its end repeats this update.
+                continue;
+            }
+            if (shardIds.contains(shardId)) {
+                replicas.computeIfAbsent(shardId, id -> new StreamReplica(environment, id, getStoreDirectory(id)))
+                        .requestReconciliation();
+            } else if (PartitionMap.readFrom(metadata).version() > 0) {
+                // The shard's log keeps its entries for every storage node that has not reported.
+                feeds.reportProgress(shardId, new StorageProgress(Long.MAX_VALUE, 0, new BitSet()));
+            }
         }
+    }
+
+    /** Returns every stream's only shard, and each other shard in which this node is assigned a partition. */
+    private Set<ShardId> listStoredShards(MetadataView metadata) {
+        BitSet partitions = PartitionMap.readFrom(metadata).findAssignedPartitions(cluster.nodeId());
+        return StreamRecord.listAllShards(metadata).stream()
+                .filter(shardId ->
+                        shardId.getCount() == 1 || partitions.stream().anyMatch(shardId::ownsPartition))
+                .collect(Collectors.toSet());
     }
 
     private void stopReplica(ShardId shardId, boolean deleteData) {
@@ -144,17 +164,19 @@ public final class StorageService implements AutoCloseable {
                     return true;
                 });
         stoppingReplicas.put(shardId, stopped);
-        Futures.logFailure(stopped.thenRun(() -> stoppingReplicas.remove(shardId)));
+        Futures.logFailure(stopped.thenRunAsync(() -> {
+            stoppingReplicas.remove(shardId);
+            updateReplicas(cluster.metadata().getView());
+        }));
     }
 
-    /** Frees the streams that were deleted while this node was down. */
+    /** Frees the streams that were deleted, and the shards that were reassigned, while this node was down. */
     private void deleteOrphanedStores(MetadataView metadata) {
         if (!Files.isDirectory(directory) || PartitionMap.readFrom(metadata).version() == 0) {
             return;
         }
-        List<Path> expected = metadata.list(StreamRecord.TABLE).stream()
-                .map(stream -> getStoreDirectory(stream.getOnlyShard()))
-                .toList();
+        List<Path> expected =
+                listStoredShards(metadata).stream().map(this::getStoreDirectory).toList();
         try {
             MoreFiles.listFiles(directory).stream()
                     .filter(path ->

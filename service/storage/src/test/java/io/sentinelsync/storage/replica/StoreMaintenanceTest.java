@@ -45,7 +45,7 @@ class StoreMaintenanceTest {
                 FeedEntry entry = model.commitEntry(true);
                 store.applyEntry(entry);
                 maintenance.recordAppliedEntry(entry);
-                maintenance.startDueTasks(0);
+                maintenance.startDueTasks(0, Long.MAX_VALUE);
             }
             awaitBackgroundTasks(environment);
 
@@ -71,7 +71,7 @@ class StoreMaintenanceTest {
 
             try {
                 await().pollInSameThread().atMost(Duration.ofSeconds(45)).until(() -> {
-                    maintenance.startDueTasks(0);
+                    maintenance.startDueTasks(0, Long.MAX_VALUE);
                     return store.getFlushedIndex() == store.getHead().position().index();
                 });
             } finally {

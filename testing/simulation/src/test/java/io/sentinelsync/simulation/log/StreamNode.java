@@ -26,7 +26,7 @@ import io.sentinelsync.rpc.RpcSettings;
 import io.sentinelsync.simulation.log.CommitHistory.Violation;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
-import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.storage.ShardReadPoint;
 import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.protocol.ReadRequest;
 import io.sentinelsync.storage.protocol.StorageMethods;
@@ -150,7 +150,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         List<Operation> operations = new ArrayList<>();
         var range = new BucketRange(bucket, 0);
         while (true) {
-            var request = new ReadRequest<>(ReadPoint.atCheckpoint(STREAM_ID, head), List.of(range), 4 << 20);
+            var request = new ReadRequest<>(ShardReadPoint.atCheckpoint(STREAM_ID, head), List.of(range), 4 << 20);
             BucketPage page = rpc.call(rpc.getAddress(), StorageMethods.READ_PAGES, request, StreamCluster.TIMEOUT)
                     .join()
                     .get(0)
