@@ -17,12 +17,14 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class Rpc implements AutoCloseable {
     private final MethodRegistry registry = new MethodRegistry();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
     private final Map<Address, Integer> inboundConnectionCounts = new ConcurrentHashMap<>();
+    private final Set<Consumer<Address>> disconnectListeners = ConcurrentHashMap.newKeySet();
     private final Map<TrafficClass, EventLoop> localLoops = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
     private final PeerLocations locations = new PeerLocations();
@@ -136,6 +139,12 @@ public final class Rpc implements AutoCloseable {
      */
     public boolean isDisconnected(Address peer) {
         return inboundConnectionCounts.getOrDefault(peer, 1) == 0;
+    }
+
+    /** Calls {@code listener} on an event loop whenever a peer becomes {@link #isDisconnected}, until the caller runs the result. */
+    public Runnable addDisconnectListener(Consumer<Address> listener) {
+        disconnectListeners.add(listener);
+        return () -> disconnectListeners.remove(listener);
     }
 
     /**
@@ -287,8 +296,11 @@ public final class Rpc implements AutoCloseable {
     private void recordPeerProcess(Channel channel, Greeting greeting) {
         locations.recordOrigin(channel, greeting);
         inboundConnectionCounts.merge(greeting.advertisedAddress(), 1, Integer::sum);
-        channel.closeFuture()
-                .addListener(closed -> inboundConnectionCounts.merge(greeting.advertisedAddress(), -1, Integer::sum));
+        channel.closeFuture().addListener(closed -> {
+            if (inboundConnectionCounts.merge(greeting.advertisedAddress(), -1, Integer::sum) == 0) {
+                disconnectListeners.forEach(listener -> listener.accept(greeting.advertisedAddress()));
+            }
+        });
         for (TrafficClass trafficClass : TrafficClass.values()) {
             OutboundConnection connection = connections.get(new Route(greeting.advertisedAddress(), trafficClass));
             if (connection != null) {

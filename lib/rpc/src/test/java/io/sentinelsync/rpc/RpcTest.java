@@ -52,13 +52,16 @@ class RpcTest {
     @Test
     void reportsPeerAsDisconnectedOnlyAfterItsConnectionsHaveClosed() {
         server.register(ECHO, CompletableFuture::completedFuture);
+        List<Address> disconnectedPeers = new CopyOnWriteArrayList<>();
+        server.addDisconnectListener(disconnectedPeers::add);
         assertThat(server.isDisconnected(client.getAddress())).isFalse();
         callEcho(client, Bytes.EMPTY);
         assertThat(server.isDisconnected(client.getAddress())).isFalse();
 
         client.close();
 
-        await().until(() -> server.isDisconnected(client.getAddress()));
+        await().until(() -> disconnectedPeers.contains(client.getAddress()));
+        assertThat(server.isDisconnected(client.getAddress())).isTrue();
     }
 
     @Test

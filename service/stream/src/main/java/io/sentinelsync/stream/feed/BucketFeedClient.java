@@ -72,6 +72,7 @@ final class BucketFeedClient implements BucketFeed {
     private final Timer stageTimer;
     private final TraceLog trace;
     private final ScheduledFuture<?> timer;
+    private final Runnable removeDisconnectListener;
     private final BucketFilter filter;
 
     private @Nullable Session session;
@@ -107,6 +108,7 @@ final class BucketFeedClient implements BucketFeed {
         filter = new BucketFilter(shardId, this::scheduleUpdate);
         timer = PeriodicTasks.scheduleAligned(
                 rpc.getControlLoop(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
+        removeDisconnectListener = rpc.addDisconnectListener(peer -> executor.execute(this::leaveDisconnectedMember));
         executor.execute(this::handleTick);
     }
 
@@ -139,6 +141,7 @@ final class BucketFeedClient implements BucketFeed {
     public void close() {
         isClosed = true;
         timer.cancel(false);
+        removeDisconnectListener.run();
         executor.execute(this::closeSession);
     }
 
@@ -155,29 +158,37 @@ final class BucketFeedClient implements BucketFeed {
             silenceTimeout = SILENCE_BACKOFF.computeNext(silenceTimeout);
             closeSession();
         }
-        if (session != null && session.sequence > 0 && rpc.isDisconnected(session.member)) {
-            closeSession();
-        }
+        leaveDisconnectedMember();
         if (session != null && nowNanos - session.updatedAtNanos > RENEWAL_INTERVAL_NANOS) {
             sendUpdate();
         }
         if (!isLocating && (session == null || !session.role.isLeader())) {
-            isLocating = true;
-            Futures.logFailure(searchMember().thenRunAsync(() -> isLocating = false, executor));
+            startSearch(locator.findMember(shardId));
         }
     }
 
-    /** The result also completes normally if no member responds. */
-    private CompletableFuture<?> searchMember() {
-        return locator.findMember(shardId)
-                .handleAsync(
-                        (member, failure) -> {
-                            if (failure == null && !isClosed && shouldMoveTo(member)) {
-                                openSession(member);
-                            }
-                            return true;
-                        },
-                        executor);
+    /** Subscribes at a surviving member while the election runs, so that the new leader's first entry is not delayed. */
+    private void leaveDisconnectedMember() {
+        if (session != null && session.sequence > 0 && rpc.isDisconnected(session.member)) {
+            boolean wasLeader = session.role.isLeader();
+            closeSession();
+            if (wasLeader && !isLocating) {
+                startSearch(locator.findSurvivingMember(shardId));
+            }
+        }
+    }
+
+    private void startSearch(CompletableFuture<LocatedMember> search) {
+        isLocating = true;
+        Futures.onCompletion(
+                search,
+                (member, failure) -> {
+                    isLocating = false;
+                    if (failure == null && !isClosed && shouldMoveTo(member)) {
+                        openSession(member);
+                    }
+                },
+                executor);
     }
 
     private boolean shouldMoveTo(LocatedMember member) {

@@ -55,6 +55,15 @@ final class MemberLocator {
      * quorum, so a member that has resumed alone is compared with all others first, and is refused if none of them responds.
      */
     CompletableFuture<LocatedMember> findMember(ShardId shardId) {
+        return findMember(shardId, LEADER_WAIT_MILLIS);
+    }
+
+    /** Like {@link #findMember(ShardId)}, but accepts the first response, because the leader has just exited and no other is elected yet. */
+    CompletableFuture<LocatedMember> findSurvivingMember(ShardId shardId) {
+        return findMember(shardId, 0);
+    }
+
+    private CompletableFuture<LocatedMember> findMember(ShardId shardId, long leaderWaitMillis) {
         List<CompletableFuture<LocatedMember>> responses = getMembers(shardId).stream()
                 .map(address -> probeMember(shardId, address, PROBE_TIMEOUT).whenComplete((member, failure) -> {
                     if (failure != null) {
@@ -63,7 +72,7 @@ final class MemberLocator {
                     }
                 }))
                 .toList();
-        return selectFirstMember(shardId, responses).thenCompose(first -> {
+        return selectFirstMember(shardId, responses, leaderWaitMillis).thenCompose(first -> {
             if (!first.voterHistory().hasResumedAlone()) {
                 return CompletableFuture.completedFuture(first);
             }
@@ -92,7 +101,7 @@ final class MemberLocator {
     }
 
     private CompletableFuture<LocatedMember> selectFirstMember(
-            ShardId shardId, List<CompletableFuture<LocatedMember>> responses) {
+            ShardId shardId, List<CompletableFuture<LocatedMember>> responses, long leaderWaitMillis) {
         var result = new CompletableFuture<LocatedMember>();
         CompletableFuture<?>[] probes = responses.stream()
                 .map(response -> response.thenCompose(member -> {
@@ -103,7 +112,7 @@ final class MemberLocator {
                         result.complete(member);
                     }
                     return result.completeOnTimeout(
-                            member, LEADER_WAIT_MILLIS * (member.role().knowsLeader() ? 1 : 2), TimeUnit.MILLISECONDS);
+                            member, leaderWaitMillis * (member.role().knowsLeader() ? 1 : 2), TimeUnit.MILLISECONDS);
                 }))
                 .toArray(CompletableFuture<?>[]::new);
         Futures.onCompletion(
