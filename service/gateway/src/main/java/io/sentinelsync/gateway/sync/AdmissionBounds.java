@@ -58,8 +58,7 @@ final class AdmissionBounds {
                     .feeds()
                     .readLatestHead(
                             streamId,
-                            StreamRecord.listShards(metadata, streamId)
-                                    .size())
+                            StreamRecord.listShards(metadata, streamId).size())
                     .thenCompose(head -> {
                         heads.put(streamId, head);
                         return readStreamBound(routing.name(), head);

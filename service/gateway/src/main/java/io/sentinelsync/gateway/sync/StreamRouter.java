@@ -39,7 +39,7 @@ final class StreamRouter {
     private final CutoverRequests cutoverRequests;
 
     private volatile RuleSetRecord routing;
-    
+
     private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
 
@@ -64,8 +64,6 @@ final class StreamRouter {
         return routing;
     }
 
-    
-
     Collection<StreamView> getViews() {
         return views.values();
     }
@@ -85,7 +83,7 @@ final class StreamRouter {
             return false;
         }
         metadataVersion = metadata.getVersion();
-        
+
         epoch = SentinelEpoch.readFrom(metadata);
         areLiftsChecked = metadata.isEnabled(FeatureLevel.LEVEL_6);
         RuleSetRecord latest = metadata.get(RuleSetRecord.TABLE.getKey(name)).orElse(routing);

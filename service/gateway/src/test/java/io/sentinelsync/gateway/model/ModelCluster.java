@@ -114,6 +114,14 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         return shards.get(0);
     }
 
+    /** Routes all users to a new stream that has published a checkpoint, and returns its shard 0. */
+    public ModelStream replaceStream(int shardCount) {
+        ModelStream stream = createStream(shardCount);
+        routeToStream(stream, source.getLastCheckpointId());
+        publishCheckpoint();
+        return stream;
+    }
+
     public RuleSetRecord getRouting() {
         return metadata.get(RuleSetRecord.TABLE.getKey("default")).orElseThrow();
     }

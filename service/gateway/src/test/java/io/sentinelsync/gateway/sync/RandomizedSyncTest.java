@@ -1,8 +1,5 @@
 package io.sentinelsync.gateway.sync;
 
-import io.sentinelsync.gateway.GatewayLimits;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,13 +13,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Set the system property {@code gateway.seedCount} for a longer run. A failure names its seed. */
 class RandomizedSyncTest {
     @ParameterizedTest
-@ValueSource(ints = {1, 4})
-void keepsCheckpointsWholeAndMonotonicAndDeliversEveryAnswerUnderFaults(int shardCount) {
+    @ValueSource(ints = {1, 4})
+    void keepsCheckpointsWholeAndMonotonicAndDeliversEveryAnswerUnderFaults(int shardCount) {
         int answerCount = IntStream.range(0, Integer.getInteger("gateway.seedCount", 500))
                 .parallel()
                 .map(seed -> {
@@ -48,12 +46,13 @@ void keepsCheckpointsWholeAndMonotonicAndDeliversEveryAnswerUnderFaults(int shar
         private final List<ModelStream> streams = new ArrayList<>();
 
         /** With several shards, a migration's candidate has either that many or one. */
-private final int shardCount;
+        private final int shardCount;
 
-Scenario(long seed, int shardCount) { this.shardCount = shardCount;
-simulation = new Simulation(seed, GatewayLimits.createDefault(), shardCount);
+        Scenario(long seed, int shardCount) {
+            this.shardCount = shardCount;
+            simulation = new Simulation(seed);
             random = simulation.random;
-            streams.add(simulation.firstStream);
+            streams.add(shardCount == 1 ? simulation.firstStream : simulation.cluster.replaceStream(shardCount));
             for (int index = 0; index < 7; index++) {
                 clients.add(new SimulatedClient(simulation, "user" + index % 6));
                 clients.get(index).connectTo(selectRandom(simulation.actors));
@@ -87,7 +86,8 @@ simulation = new Simulation(seed, GatewayLimits.createDefault(), shardCount);
 
         private void runStep(int kind) {
             SimulatedClient syncClient = selectRandom(clients);
-            ModelStream stream = selectShard(selectRandom(streams)); String crew = "crew" + random.nextInt(3);
+            ModelStream stream = selectShard(selectRandom(streams));
+            String crew = "crew" + random.nextInt(3);
             switch (kind) {
                 case 0, 1 -> writeDocument("jobs", syncClient.userId, "job " + random.nextInt());
                 case 2, 3 -> writeDocument("shifts", crew, "shift " + random.nextInt());
@@ -114,20 +114,24 @@ simulation = new Simulation(seed, GatewayLimits.createDefault(), shardCount);
                 case 12 -> stream.getShards().forEach(ModelStream::finishResnapshot);
                 case 9 -> advanceMigration();
                 case 14, 15, 16, 17 -> simulation.cluster.bumpSentinel();
-                default -> consumeEvents(stream); } }
+                default -> consumeEvents(stream);
+            }
+        }
 
-private ModelStream selectShard(ModelStream stream) { return stream.getShards().size() == 1 ? stream : selectRandom(stream.getShards()); }
+        private ModelStream selectShard(ModelStream stream) {
+            return stream.getShards().size() == 1 ? stream : selectRandom(stream.getShards());
+        }
 
-private void consumeEvents(ModelStream selected) {
-selected.consumeEvents(1 + random.nextInt(12));
-if (selected.getShards().size() > 1) {
-switch (random.nextInt(10)) {
-case 0 -> selected.skipNextCheckpoint();
-case 1 -> selected.discardNextRequest();
-default -> selected.getShards().forEach(shard -> shard.consumeEvents(random.nextInt(12)));
-}
-}
-}
+        private void consumeEvents(ModelStream selected) {
+            selected.consumeEvents(1 + random.nextInt(12));
+            if (selected.getShards().size() > 1) {
+                switch (random.nextInt(10)) {
+                    case 0 -> selected.skipNextCheckpoint();
+                    case 1 -> selected.discardNextRequest();
+                    default -> selected.getShards().forEach(shard -> shard.consumeEvents(random.nextInt(12)));
+                }
+            }
+        }
 
         private void writeDocument(String collection, String owner, String content) {
             simulation.source.writeDocument(
@@ -137,8 +141,9 @@ default -> selected.getShards().forEach(shard -> shard.consumeEvents(random.next
         private void advanceMigration() {
             int permille = simulation.cluster.getRouting().candidatePermille();
             if (streams.size() == 1) {
-                streams.add(simulation.cluster.createStream(shardCount == 1 || random.nextInt(3) == 0 ? 1 : shardCount));
-streams.get(1).getShards().forEach(shard -> shard.consumeEvents(Integer.MAX_VALUE));
+                streams.add(
+                        simulation.cluster.createStream(shardCount == 1 || random.nextInt(3) == 0 ? 1 : shardCount));
+                streams.get(1).getShards().forEach(shard -> shard.consumeEvents(Integer.MAX_VALUE));
                 return;
             }
             ModelStream unrouted = streams.get(permille == 0 ? 1 : 0);
@@ -147,7 +152,10 @@ streams.get(1).getShards().forEach(shard -> shard.consumeEvents(Integer.MAX_VALU
                 simulation.cluster.routeToStream(
                         streams.get(0),
                         Math.max(
-                                unrouted.getShards().stream().mapToLong(shard -> shard.getHead().checkpointId()).max().orElseThrow(),
+                                unrouted.getShards().stream()
+                                        .mapToLong(shard -> shard.getHead().checkpointId())
+                                        .max()
+                                        .orElseThrow(),
                                 simulation.cluster.getRouting().checkpointLowerBound()));
                 simulation.cluster.removeQuorum(unrouted);
             } else if (permille % 1000 == 0 && random.nextInt(3) == 0) {

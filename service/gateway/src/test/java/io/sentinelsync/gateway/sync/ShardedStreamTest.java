@@ -2,18 +2,23 @@ package io.sentinelsync.gateway.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.gateway.model.ModelStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test affects each of four shards in turn, so it covers the shards with and without the client's buckets. */
 class ShardedStreamTest {
-    private final Simulation simulation = new Simulation(1, GatewayLimits.createDefault(), 4);
-    private final List<ModelStream> shards = simulation.firstStream.getShards();
+    private final Simulation simulation = new Simulation(1);
+    private final List<ModelStream> shards = simulation.cluster.replaceStream(4).getShards();
+
+    @BeforeEach
+    void deliverRouting() {
+        simulation.deliverMessages();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
@@ -75,7 +80,7 @@ class ShardedStreamTest {
         writeTransaction("first");
         simulation.publishCheckpoint();
         SimulatedClient ana = simulation.connectClient("ana");
-        simulation.firstStream.changeRules();
+        shards.get(0).changeRules();
         shards.stream().filter(shard -> shard != shards.get(shardIndex)).forEach(ModelStream::finishResnapshot);
 
         simulation.publishCheckpoint();
