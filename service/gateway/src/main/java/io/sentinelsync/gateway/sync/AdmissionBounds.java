@@ -1,6 +1,5 @@
 package io.sentinelsync.gateway.sync;
 
-import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Futures;
@@ -49,8 +48,8 @@ final class AdmissionBounds {
         this.requests = requests;
     }
 
-    /** Thread-safe. {@code routing} is from {@code metadata}, which must have been read after the connect. */
-    CompletableFuture<Bound> readBound(MetadataView metadata, RuleSetRecord routing, long userKey) {
+    /** Thread-safe. {@code routing} must have been read after the connect. */
+    CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey) {
         Map<StreamId, CommonHead> heads = new ConcurrentHashMap<>(2);
         CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.checkpointLowerBound());
         for (StreamId streamId : routing.getPossibleStreams(userKey)) {
@@ -58,7 +57,8 @@ final class AdmissionBounds {
                     .feeds()
                     .readLatestHead(
                             streamId,
-                            StreamRecord.listShards(metadata, streamId).size())
+                            StreamRecord.listShards(router.getMetadata(), streamId)
+                                    .size())
                     .thenCompose(head -> {
                         heads.put(streamId, head);
                         return readStreamBound(routing.name(), head);

@@ -11,6 +11,7 @@ import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.CommonHead;
+import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.OperationLists;
@@ -125,8 +126,26 @@ final class StreamView implements StreamFeedListener {
         return hasHead;
     }
 
-    CommonHead getHead() {
+    CommonHead getCommonHead() {
         return head;
+    }
+
+    /** Returns {@link #getCommonHead} with the log position of shard 0. */
+    StreamHead getHead() {
+        StreamHead first = head.shardHeads().get(0);
+        return new StreamHead(
+                first.position(),
+                first.lastOpId(),
+                head.checkpointId(),
+                first.checkpointIndex(),
+                head.state(),
+                head.rules());
+    }
+
+    /** Applies an entry of a stream that has one shard. */
+    void onEntry(FeedEntry entry) {
+        onOperations(0, entry.operations(), entry.head());
+        onHead(CommonHead.fromOnlyShard(streamId, entry.head()), entry.requests());
     }
 
     ReadPoint getCheckpointPoint() {
