@@ -38,6 +38,8 @@ class ShardedStreamTest {
     @ValueSource(ints = {0, 1, 2, 3})
     void answersRequestThatOneShardDiscardedOnlyWithLaterBump(int shardIndex) {
         SimulatedClient ana = simulation.connectClient("ana");
+        // Commits the cutover request of the new client, which would otherwise be the discarded one.
+        simulation.publishCheckpoint();
         CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
         shards.get(shardIndex).discardNextRequest();
 
