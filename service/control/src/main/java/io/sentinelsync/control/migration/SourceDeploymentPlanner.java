@@ -25,7 +25,7 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.ReadPoint;
-import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
 import java.security.SecureRandom;
@@ -152,7 +152,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         if (status.checkpointId() == 0) {
             return decideMigration("The stream has not completed its first snapshot.");
         }
-        StreamHead head = feeds.readLatestHead(active.id().getOnlyShard()).join();
+        CommonHead head = feeds.readLatestHead(active).join();
         StreamRules next = createRevision(active, rulesText);
         // The holds compare with what clients have, which precedes the latest rules while another change is in
         // progress.
@@ -181,9 +181,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                 ? List.of()
                 : preview.listHoldReasons(
                         new UserSampler(cluster).sampleConnectedOrRecentUsers(active.ruleSet()),
-                        new StoredBucketContents(
-                                storage,
-                                () -> ReadPoint.atCheckpoint(active.id().getOnlyShard(), head)),
+                        new StoredBucketContents(storage, () -> ReadPoint.atCheckpoint(head)),
                         () -> replicator.estimateRowCounts(active.id()).join());
         if (!isDryRun && holdReasons.isEmpty()) {
             enablePostImages(scope.after());

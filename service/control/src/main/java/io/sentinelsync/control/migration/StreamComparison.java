@@ -61,10 +61,8 @@ public final class StreamComparison {
     private StreamRules findPublishedRules(StreamRecord stream) {
         return stream.listRules().size() == 1
                 ? stream.getLatestRules()
-                : stream.findRevision(feeds.readLatestHead(stream.getOnlyShard())
-                                .join()
-                                .rules()
-                                .published())
+                : stream.findRevision(
+                                feeds.readLatestHead(stream).join().rules().published())
                         .orElse(stream.getLatestRules());
     }
 
@@ -73,8 +71,7 @@ public final class StreamComparison {
                 storage,
                 Suppliers.memoizeWithExpiration(
                         () -> ReadPoint.atCheckpoint(
-                                stream.getOnlyShard(),
-                                feeds.readLatestHead(stream.getOnlyShard()).join()),
+                                feeds.readLatestHead(stream).join()),
                         READ_POINT_LIFETIME));
     }
 }
