@@ -35,6 +35,7 @@ import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
 import io.sentinelsync.ingest.protocol.SourceReader;
+import io.sentinelsync.ingest.protocol.SpoolClient;
 import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.ingest.protocol.SpoolNode;
 import io.sentinelsync.ingest.protocol.SpoolSettings;
@@ -92,6 +93,7 @@ public final class IngestService implements AutoCloseable {
     private final SpoolSettings spoolSettings;
     private final NodeEnvironment environment = new NodeEnvironment();
     private final SourceLatencyProbe latencyProbe = new SourceLatencyProbe(new SecureRandom().nextLong());
+    private final SpoolClient spoolClient;
     private final SpoolDirectory directory;
     private final @Nullable MetadataView unconfirmedMetadata;
     private final ProvisionalSegments provisionalSegments;
@@ -152,6 +154,7 @@ public final class IngestService implements AutoCloseable {
         this.sentinel = sentinel;
         this.settings = settings;
         this.spoolSettings = spoolSettings;
+        spoolClient = new SpoolClient(cluster.nodeId(), environment, spoolSettings.fetchInterval());
         directory = new SpoolDirectory(settings.directory());
         provisionalSegments = new ProvisionalSegments(directory, settings.directory(), source);
         if (unconfirmedMetadata == null) {
@@ -455,6 +458,11 @@ public final class IngestService implements AutoCloseable {
         @Override
         public boolean hasFeatureLevel6() {
             return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_6);
+        }
+
+        @Override
+        public SpoolClient getSpoolClient() {
+            return spoolClient;
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
+import io.sentinelsync.ingest.protocol.SpoolClient;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.replicator.scan.ScanEnvironment;
 import io.sentinelsync.rpc.RpcError;
@@ -116,6 +117,11 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     @Override
     public boolean hasFeatureLevel6() {
         return simulation.hasFeatureLevel6;
+    }
+
+    @Override
+    public SpoolClient getSpoolClient() {
+        return simulation.getWorkerOfLeaders().spoolClient;
     }
 
     @Override

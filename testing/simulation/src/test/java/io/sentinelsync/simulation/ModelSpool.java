@@ -8,6 +8,8 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.AsyncSource;
+import io.sentinelsync.ingest.protocol.SharedReadMethods.Poll;
+import io.sentinelsync.ingest.protocol.SharedReadMethods.ReadResult;
 import io.sentinelsync.ingest.protocol.SourceReader;
 import io.sentinelsync.ingest.protocol.SpoolMethods;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
@@ -34,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -42,8 +45,12 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     final NodeId id;
     final ModelDisk disk;
 
+    /** By method name. */
+    final Map<String, Integer> requestCounts = new TreeMap<>();
+
     private final Simulation simulation;
     private final Map<RpcMethod<?, ?>, Function<?, ?>> handlers = new HashMap<>();
+    private final Map<Long, ReadRequest> sharedReads = new HashMap<>();
     private ModelProcess process;
     private SpoolNode node;
     private ModelSource.Cursor cursor;
@@ -145,22 +152,31 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
 
     @SuppressWarnings("unchecked") // Each handler was registered with the types of its method.
     <Q, R> CompletableFuture<R> handleRequest(RpcMethod<Q, R> method, Q request) {
+        boolean isRead = request instanceof ReadRequest || request instanceof Poll;
+        requestCounts.merge(method.name(), 1, Integer::sum);
+        if (request instanceof Poll poll) {
+            poll.newReads().forEach(read -> sharedReads.put(read.id(), read));
+        }
         if (process.isCrashed()
-                || (refusesReads && request instanceof ReadRequest)
+                || (refusesReads && isRead)
                 || (refusesHeartbeats && method.name().equals("ingest.getState"))
                 || (refusesCopies && request instanceof SpoolMethods.OfferRequest)) {
             return failedFuture(new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was refused."));
         }
         var arrival = new CompletableFuture<Q>();
-        if (request instanceof ReadRequest && !readDelay.isZero()) {
+        if (isRead && !readDelay.isZero()) {
             process.scheduleTask(readDelay.toNanos(), () -> arrival.complete(request));
         } else {
             process.runTask(() -> arrival.complete(request));
         }
         return arrival.thenCompose((Function<Q, CompletableFuture<R>>) handlers.get(method))
                 .thenApply(reply -> {
-                    if (refusesReads && reply instanceof ReadReply) {
+                    if (refusesReads && isRead) {
                         throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was closed.");
+                    }
+                    if (request instanceof Poll) {
+                        return (R) ((List<ReadResult>) reply)
+                                .stream().map(this::introduceDefect).toList();
                     }
                     return reply instanceof ReadReply events
                             ? (R) introduceDefect((ReadRequest) request, events)
@@ -215,6 +231,13 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
             simulation.source.checkAvailable();
             return SentinelDocument.parse(isCutOffFromSource ? null : simulation.source.getLastCommit().sentinel);
         });
+    }
+
+    private ReadResult introduceDefect(ReadResult result) {
+        ReadRequest request = sharedReads.remove(result.readId());
+        return result.reply() == null
+                ? result
+                : new ReadResult(result.readId(), introduceDefect(request, result.reply()), result.isDeferrable());
     }
 
     private ReadReply introduceDefect(ReadRequest request, ReadReply reply) {

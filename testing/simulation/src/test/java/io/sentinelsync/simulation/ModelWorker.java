@@ -7,6 +7,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SpoolClient;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.EncodedChunk;
@@ -61,9 +62,16 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     /** Runs when a leader asks for rows, before the worker handles the call. */
     Runnable beforeRowsRead = () -> {};
 
+    /** Runs {@link #spoolClient}, which outlasts the crashes of the node's leaders and of this worker. */
+    final ModelProcess clientProcess;
+
+    final SpoolClient spoolClient;
+
     ModelWorker(Simulation simulation, NodeId id) {
         this.simulation = simulation;
         this.id = id;
+        clientProcess = new ModelProcess(simulation, id);
+        spoolClient = new SpoolClient(id, clientProcess, Simulation.SETTINGS.fetchInterval());
         startWorker();
     }
 

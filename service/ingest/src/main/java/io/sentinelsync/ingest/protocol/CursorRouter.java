@@ -176,6 +176,13 @@ public final class CursorRouter {
                         cause);
     }
 
+    /** Completes with whether a reader records the events that the rules with {@code laterRulesId} select. */
+    public CompletableFuture<Boolean> checkCoverage(StreamId laterRulesId) {
+        var request = new HeadRequest(laterRulesId, 0, 0);
+        return askSpools(SpoolMethods.AWAIT_HEAD, request, Optional::isPresent, Optional.empty())
+                .thenApply(Optional::isPresent);
+    }
+
     /** Returns whether the stream's last cursor reads the spools, not the source. */
     public synchronized boolean usesSpools() {
         return spoolCursor != null;
@@ -202,9 +209,9 @@ public final class CursorRouter {
         if (spools.isEmpty() || openIndex != openCount) {
             throw new ServiceException(SpoolError.CURSOR_REROUTED, "The placement or the stream's cursor has changed.");
         }
-        // The streams divide themselves between the readers.
-        NodeId firstChoice = spools.get(Math.floorMod(
-                shardId.value() + shardId.getIndex(), Math.min(SpoolPlacement.READER_COUNT, spools.size())));
+        NodeId firstChoice = environment
+                .getSpoolClient()
+                .selectSpool(spools, SpoolPlacement.READER_COUNT, shardId.value() + shardId.getIndex());
         var cursor = new SpoolCursor(rulesId, shardId, start, firstChoice, rejectedSpools, environment);
         if (failsIfSilent) {
             // The stream's own timeout doubles, so it can expire long after the last reader has become stuck.

@@ -41,6 +41,9 @@ public interface IngestEnvironment {
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
 
+    /** Returns the one client through which this node's streams read the spools. */
+    SpoolClient getSpoolClient();
+
     /** Returns a positive number that no other call on any node is likely to return. */
     long createReadId();
 

@@ -12,11 +12,13 @@ import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.ingest.spool.SegmentRecorder;
 import io.sentinelsync.ingest.spool.Spool;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ public final class SourceReader {
     private final AsyncSource source;
     private final IngestEnvironment environment;
     private final SpoolSettings settings;
+    private final Consumer<SentinelDocument> onBump;
     private final Runnable onEvents;
 
     @GuardedBy("this")
@@ -83,19 +86,21 @@ public final class SourceReader {
     @GuardedBy("this")
     private @Nullable ServiceException failure;
 
-    /** The reader starts stopped. {@code onEvents} runs after each batch. */
+    /** The reader starts stopped. {@code onBump} runs before a bump is recorded, and {@code onEvents} after each batch with events. */
     SourceReader(
             Spool spool,
             AsyncSource source,
             IngestEnvironment environment,
             SpoolSettings settings,
             RandomGenerator random,
+            Consumer<SentinelDocument> onBump,
             Runnable onEvents) {
         this.spool = spool;
         this.source = source;
         this.environment = environment;
         this.settings = settings;
         this.random = random;
+        this.onBump = onBump;
         this.onEvents = onEvents;
         supervisor = new CursorSupervisor(
                 this::openCursor, this::closeCursor, settings.stallTimeout().toNanos(), environment.getNanos());
@@ -207,6 +212,7 @@ public final class SourceReader {
             resumePoint = held == null || isOutdated(held) ? resumePoint : held;
         }
         recorder = new SegmentRecorder(spool, selected, resumePoint, settings.segmentBytes(), random);
+        recorder.setBumpListener(onBump);
         return resumePoint == null ? null : resumePoint.token();
     }
 
@@ -253,8 +259,8 @@ public final class SourceReader {
                         environment.scheduleTask(IDLE_DELAY_NANOS, () -> fetchBatch(cursorId, opened));
                     } else {
                         fetchBatch(cursorId, opened);
+                        onEvents.run();
                     }
-                    onEvents.run();
                 })
                 .exceptionally(cause -> handleFailure(cursorId, cause));
     }

@@ -8,6 +8,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SharedReadMethods.ReadResult;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
@@ -33,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  * A stream's cursor on the spools. Like a reopened cursor of the source, it starts with the stream's last sentinel event.
  * Thread-safe.
  *
- * <p>It keeps a window of reads in flight to one spool, reads only the heads of the others, and changes over when another stays ahead. A new
+ * <p>It keeps a window of reads in flight to one spool, until the {@link SpoolClient} finds that another stays ahead. A new
  * segment is read from the last sentinel event, and must repeat the events that were delivered since before any of its
  * further events count. When no spool can continue, the cursor fails with CURSOR_REROUTED.
+ *
+ * <p>Sentinel events that have no stamp for the stream, and that follow no document, do not complete a fetch before {@link
+ * SpoolMethods#MAX_WAIT}. They are delivered with the next event that does.
  */
 final class SpoolCursor implements AsyncCursor {
-    private static final long CHANGEOVER_NANOS = MILLISECONDS.toNanos(10);
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
     private static final int WINDOW_SIZE = 4;
     private static final int MAX_KNOWN_CURSORS = 16;
@@ -53,8 +56,6 @@ final class SpoolCursor implements AsyncCursor {
 
         /** The reads in flight, oldest first. Their replies can arrive in any order. */
         final Deque<PendingRead> reads = new ArrayDeque<>();
-
-        boolean isPolling;
 
         /** Whether the spool's last answer was that its cursor has yet to deliver the last sentinel event. */
         boolean isBehind;
@@ -74,8 +75,7 @@ final class SpoolCursor implements AsyncCursor {
         }
     }
 
-    /** {@code reply} completes with null if the call fails. */
-    private record PendingRead(ReadRequest request, CompletableFuture<@Nullable ReadReply> reply) {}
+    private record PendingRead(ReadRequest request, CompletableFuture<ReadResult> result) {}
 
     private enum Failure {
         UNREACHABLE,
@@ -90,6 +90,7 @@ final class SpoolCursor implements AsyncCursor {
 
     private final SentinelId start;
     private final IngestEnvironment environment;
+    private final SpoolClient client;
 
     @GuardedBy("this")
     private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
@@ -111,6 +112,13 @@ final class SpoolCursor implements AsyncCursor {
 
     @GuardedBy("this")
     private List<ChangeEvent> bufferedEvents = new ArrayList<>();
+
+    @GuardedBy("this")
+    private long bufferedBytes;
+
+    /** Whether {@link #bufferedEvents} must complete the next fetch. */
+    @GuardedBy("this")
+    private boolean hasDueEvents;
 
     @GuardedBy("this")
     private long targetBytes;
@@ -143,6 +151,7 @@ final class SpoolCursor implements AsyncCursor {
         this.streamId = streamId;
         this.shardId = environment.hasFeatureLevel6() ? shardId : null;
         this.environment = environment;
+        client = environment.getSpoolClient();
         activeAtNanos = environment.getNanos();
         waitedUntilNanos = activeAtNanos;
         position = SpoolPosition.createAt(start);
@@ -211,16 +220,19 @@ final class SpoolCursor implements AsyncCursor {
     @GuardedBy("this")
     private void advanceState(boolean allowsEmptyBatch) {
         var batch = new Batch(bufferedEvents, activeAtNanos - waitedUntilNanos > 0);
-        CompletableFuture<Batch> fetch =
-                !bufferedEvents.isEmpty() || isClosed || allowsEmptyBatch ? pendingFetch : null;
+        boolean isDue =
+                hasDueEvents || isClosed || allowsEmptyBatch || (bufferedBytes > 0 && bufferedBytes >= targetBytes);
+        CompletableFuture<Batch> fetch = isDue ? pendingFetch : null;
         if (fetch != null) {
             pendingFetch = null;
             waitedUntilNanos = environment.getNanos();
             bufferedEvents = new ArrayList<>();
+            bufferedBytes = 0;
+            hasDueEvents = false;
         }
+        client.setSpool(this, isClosed ? null : preferred.node);
         if (!isClosed) {
             fillWindow(preferred);
-            environment.listSpools().forEach(node -> pollHead(getSession(node)));
         }
         if (fetch != null && batch.events().isEmpty() && isClosed) {
             fetch.completeExceptionally(new ServiceException(
@@ -239,7 +251,7 @@ final class SpoolCursor implements AsyncCursor {
             session.restartAt(position.sentinel());
         }
         while (!isClosed
-                && EventCodec.estimateSize(bufferedEvents) < targetBytes
+                && bufferedBytes < targetBytes
                 && session.equals(preferred)
                 && isCurrent(session)
                 && session.reads.size() < WINDOW_SIZE) {
@@ -250,15 +262,11 @@ final class SpoolCursor implements AsyncCursor {
                     : session.reads.getLast().request().id();
             var request =
                     new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId, shardId);
-            var method = shardId == null
-                    ? (hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS)
-                    : (hasBacklog ? SpoolMethods.READ_SHARD_BACKLOG : SpoolMethods.READ_SHARD_EVENTS);
-            CompletableFuture<@Nullable ReadReply> reply = environment
-                    .callNode(session.node, method, request, SpoolMethods.TIMEOUT)
-                    .exceptionally(cause -> null);
-            session.reads.add(new PendingRead(request, reply));
-            reply.thenRun(() -> handleReplies(session)).exceptionally(this::failAfterDefect);
+            CompletableFuture<ReadResult> result = client.addRead(session.node, request, hasBacklog);
+            session.reads.add(new PendingRead(request, result));
+            result.thenRun(() -> handleReplies(session)).exceptionally(this::failAfterDefect);
         }
+        client.sendReads(session.node);
     }
 
     @GuardedBy("this")
@@ -269,14 +277,19 @@ final class SpoolCursor implements AsyncCursor {
     private synchronized void handleReplies(Session session) {
         while (!isClosed
                 && !session.reads.isEmpty()
-                && session.reads.getFirst().reply().isDone()) {
+                && session.reads.getFirst().result().isDone()) {
             handleReply(session, session.reads.removeFirst());
         }
     }
 
     @GuardedBy("this")
     private void handleReply(Session session, PendingRead read) {
-        ReadReply reply = read.reply().join();
+        ReadReply reply = read.result().join().reply();
+        // The first sentinel event after a document makes that document publishable.
+        boolean isDeferrable = read.result().join().isDeferrable()
+                && (position.eventCount() == 0
+                        || (reply != null && reply.events().isEmpty()))
+                && environment.getNanos() - waitedUntilNanos < SpoolMethods.MAX_WAIT.toNanos();
         session.isBehind = reply != null && reply.outcome() == ReadOutcome.BEHIND;
         boolean isCurrent = isCurrent(session);
         if (reply != null && reply.nextOffset() != null) {
@@ -295,7 +308,8 @@ final class SpoolCursor implements AsyncCursor {
         if (session.failure != null) {
             changeSpool(session);
         }
-        advanceState(reply == null || reply.events().isEmpty());
+        hasDueEvents |= !isDeferrable && !bufferedEvents.isEmpty();
+        advanceState(!isDeferrable && (reply == null || reply.events().isEmpty()));
     }
 
     @GuardedBy("this")
@@ -347,6 +361,7 @@ final class SpoolCursor implements AsyncCursor {
             bufferedEvents.add(new ChangeEvent.Reopened());
         }
         bufferedEvents.add(event);
+        bufferedBytes += EventCodec.estimateSize(event);
     }
 
     /** If {@code session} is the preferred one, prefers the next spool that has not failed, which can be the same. */
@@ -367,40 +382,31 @@ final class SpoolCursor implements AsyncCursor {
         isClosed = true;
     }
 
-    @GuardedBy("this")
-    private void pollHead(Session session) {
-        if (session.isPolling || session.equals(preferred)) {
-            return;
-        }
-        session.isPolling = true;
+    synchronized HeadRequest createHeadRequest() {
         long counter = position.sentinel().counter();
-        environment
-                .callNode(
-                        session.node,
-                        SpoolMethods.AWAIT_HEAD,
-                        new HeadRequest(streamId, counter, counter),
-                        SpoolMethods.TIMEOUT)
-                .handle((head, cause) -> handleHead(
-                        session, cause == null ? head.map(SentinelId::counter).orElse(0L) : -1))
-                .exceptionally(this::failAfterDefect);
+        return new HeadRequest(streamId, counter, counter);
     }
 
-    /** {@code counter} is 0 if the spool is not ahead, and negative if the call failed. */
-    private synchronized @Nullable Void handleHead(Session session, long counter) {
-        long delayNanos = counter < 0 ? SpoolMethods.MAX_WAIT.toNanos() : CHANGEOVER_NANOS;
-        environment.scheduleTask(delayNanos, () -> changeOverIfAhead(session, counter));
-        return null;
+    /** Returns whether the cursor waits for its spool to deliver {@code counter}. */
+    synchronized boolean isLate(long counter) {
+        return position.sentinel().counter() < counter && canChangeOver();
     }
 
-    /** Also starts the next poll. During a backlog every reader is ahead, so the cursor changes over only if it is silent. */
-    private synchronized void changeOverIfAhead(Session session, long headCounter) {
-        boolean isLate = position.sentinel().counter() < headCounter
-                && (!hasBacklog || getSilenceNanos() >= BACKLOG_CHANGEOVER_NANOS);
-        if (isLate && !preferred.reads.isEmpty() && session.failure != Failure.MISMATCH) {
+    /** Continues on {@code node}, unless its events have differed from those that were delivered. */
+    synchronized void changeOver(NodeId node) {
+        Session session = getSession(node);
+        if (canChangeOver() && session.failure != Failure.MISMATCH) {
             preferred = session;
+            advanceState(false);
         }
-        session.isPolling = false;
-        advanceState(false);
+    }
+
+    /** During a backlog every reader is ahead, so the cursor changes over only if it is silent. */
+    @GuardedBy("this")
+    private boolean canChangeOver() {
+        return !isClosed
+                && !preferred.reads.isEmpty()
+                && (!hasBacklog || getSilenceNanos() >= BACKLOG_CHANGEOVER_NANOS);
     }
 
     private synchronized Session getSession(NodeId node) {

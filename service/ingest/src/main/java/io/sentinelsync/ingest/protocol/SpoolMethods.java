@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -130,17 +131,17 @@ public final class SpoolMethods {
             return nextOffset == null || EventCodec.estimateSize(events) - maxBytes > LARGE_EVENT_BYTES;
         }
 
-        void writeTo(BinaryWriter writer, Codec<List<ChangeEvent>> eventCodec) {
-            eventCodec.encoder().accept(events, writer.writeString(outcome.name()));
+        void writeTo(BinaryWriter writer, BiConsumer<List<ChangeEvent>, BinaryWriter> eventEncoder) {
+            eventEncoder.accept(events, writer.writeString(outcome.name()));
             writer.writeNullable(nextOffset, SegmentOffset::writeTo);
 
             writer.writeLong(cursorId).writeBoolean(hasBacklog);
         }
 
-        static ReadReply readFrom(BinaryReader reader, Codec<List<ChangeEvent>> eventCodec) {
+        static ReadReply readFrom(BinaryReader reader, Function<BinaryReader, List<ChangeEvent>> eventDecoder) {
             return new ReadReply(
                     ReadOutcome.valueOf(reader.readString()),
-                    eventCodec.decoder().apply(reader),
+                    eventDecoder.apply(reader),
                     reader.readNullable(SegmentOffset::readFrom),
                     reader.readLong(),
                     reader.readBoolean());
@@ -256,16 +257,13 @@ public final class SpoolMethods {
     /** Ends a call to a node that is paused or cut off. Nothing waits for it while another spool is ahead. */
     static final Duration TIMEOUT = FailureTimeouts.scaleMillis(3000);
 
+    /** Replies at each sentinel event. From feature level 6 on, {@link SharedReadMethods#POLL_READS} replaces it. */
     static final RpcMethod<ReadRequest, ReadReply> READ_EVENTS =
             createReadMethod("ingest.readEvents", 2, TrafficClass.FEED, EventCodec.PLAIN);
 
     /** Like {@link #READ_EVENTS}, but compressed and on the bulk connection, so that it delays no live event. */
     static final RpcMethod<ReadRequest, ReadReply> READ_BACKLOG =
             createReadMethod("ingest.readBacklog", 2, TrafficClass.BULK, EventCodec.COMPRESSED);
-
-    /** Like {@link #READ_EVENTS}, with the request's shard. Needs feature level 6. */
-    static final RpcMethod<ReadRequest, ReadReply> READ_SHARD_EVENTS =
-            createReadMethod("ingest.readEvents", 3, TrafficClass.FEED, EventCodec.PLAIN);
 
     /** Like {@link #READ_BACKLOG}, with the request's shard. Needs feature level 6. */
     static final RpcMethod<ReadRequest, ReadReply> READ_SHARD_BACKLOG =
@@ -337,7 +335,7 @@ public final class SpoolMethods {
                 trafficClass,
                 new Codec<>(ReadRequest::writeTo, reader -> ReadRequest.readFrom(reader, version >= 3)),
                 new Codec<>(
-                        (reply, writer) -> reply.writeTo(writer, events),
-                        reader -> ReadReply.readFrom(reader, events)));
+                        (reply, writer) -> reply.writeTo(writer, events.encoder()),
+                        reader -> ReadReply.readFrom(reader, events.decoder())));
     }
 }

@@ -34,6 +34,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SpoolNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolNode.class);
-    private static final long REPLY_TIMER_NANOS = MILLISECONDS.toNanos(20);
+
+    /** The last events before a pause of the source wait for a timer, which runs for this many fetch intervals after them. */
+    private static final int REPLY_TIMER_COUNT = 3;
 
     /** The period of heartbeats, flushes and copies. */
     private static final long SHORT_PERIOD_NANOS = MILLISECONDS.toNanos(100);
@@ -86,6 +89,9 @@ public final class SpoolNode implements AutoCloseable {
     private final LongSupplier maxBytes;
     private final SpoolPeers peers;
     private final SpoolServer server;
+    private final SharedReadServer sharedServer;
+    private final long fetchIntervalNanos;
+    private final AtomicBoolean isReplyTimerRunning = new AtomicBoolean();
     private final SegmentCopier copier;
     private final SourceReader reader;
     private final Map<ShardId, PositionReport> positionReports = new ConcurrentHashMap<>();
@@ -94,6 +100,7 @@ public final class SpoolNode implements AutoCloseable {
     private volatile SpoolStatus status;
     private volatile HeldEvents heldEvents;
     private volatile long sourceCounter;
+    private volatile long recordedAtNanos;
     private volatile double bytesPerSecond;
     private volatile boolean isClosed;
 
@@ -123,17 +130,29 @@ public final class SpoolNode implements AutoCloseable {
         this.environment = environment;
         this.maxBytes = maxBytes;
         peers = new SpoolPeers(nodeId, environment);
+        var stamps = new StampIndex();
+        fetchIntervalNanos = Math.max(settings.fetchInterval().toNanos(), MILLISECONDS.toNanos(1));
         server = new SpoolServer(
-                spool, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
+                spool, stamps, environment, streamId -> this.streamFilters.get(streamId), settings.fetchInterval());
+        sharedServer = new SharedReadServer(server, environment, settings.fetchInterval());
         copier = new SegmentCopier(spool, peers, environment);
-        reader = new SourceReader(spool, source, environment, settings, random, server::answerRequests);
+        reader = new SourceReader(
+                spool,
+                source,
+                environment,
+                settings,
+                random,
+                bump -> stamps.recordBump(bump, this.streamFilters),
+                this::announceEvents);
         heldEvents = spool.getHeldEvents();
         recentCounters.add(0L);
         lastSyncNanos = environment.getNanos();
         status = buildStatus(maxBytes.getAsLong());
         superviseReader();
-        repeatTask(REPLY_TIMER_NANOS, server::answerRequests);
-        repeatTask(SHORT_PERIOD_NANOS, this::superviseReader);
+        repeatTask(SHORT_PERIOD_NANOS, () -> {
+            superviseReader();
+            answerRequests();
+        });
         repeatTask(SHORT_PERIOD_NANOS, spool::flushSegments);
         repeatTask(LONG_PERIOD_NANOS, this::syncSegments);
         repeatTask(LONG_PERIOD_NANOS, this::purgeSegments);
@@ -144,15 +163,16 @@ public final class SpoolNode implements AutoCloseable {
                         getNeededCounter(), isOvertaken() ? Long.MAX_VALUE : spool.getRecordingCounter()));
     }
 
-    /** Registers every method of {@link SpoolMethods}. {@code node} returns the node's spool, or throws if there is none. */
+    /** Registers every method of {@link SpoolMethods} and {@link SharedReadMethods}. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(SpoolMethods.Registry registry, Supplier<SpoolNode> node) {
-        for (var method : List.of(
-                SpoolMethods.READ_EVENTS,
-                SpoolMethods.READ_BACKLOG,
-                SpoolMethods.READ_SHARD_EVENTS,
-                SpoolMethods.READ_SHARD_BACKLOG)) {
+        for (var method :
+                List.of(SpoolMethods.READ_EVENTS, SpoolMethods.READ_BACKLOG, SpoolMethods.READ_SHARD_BACKLOG)) {
             registry.register(method, request -> node.get().server.readEvents(request));
         }
+        registry.register(
+                SharedReadMethods.POLL_READS, poll -> node.get().sharedServer.pollReads(poll));
+        registry.register(
+                SharedReadMethods.AWAIT_HEADS, requests -> node.get().server.awaitHeads(requests));
         registry.register(SpoolMethods.AWAIT_HEAD, request -> node.get().server.awaitHead(request));
         registry.register(
                 SpoolMethods.OFFER_SEGMENTS, request -> node.get().copier.offerSegments(request));
@@ -194,8 +214,35 @@ public final class SpoolNode implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         reader.stopReader();
-        server.answerRequests();
+        environment.getExecutor().execute(this::answerRequests);
         spool.flushSegments();
+    }
+
+    private void announceEvents() {
+        recordedAtNanos = environment.getNanos();
+        answerRequests();
+        if (isReplyTimerRunning.compareAndSet(false, true)) {
+            scheduleReplyTimer();
+        }
+    }
+
+    /** While batches keep arriving, each answers the requests, so the timer only postpones itself. */
+    private void scheduleReplyTimer() {
+        environment.scheduleTask(fetchIntervalNanos, () -> {
+            isReplyTimerRunning.set(false);
+            long idleNanos = environment.getNanos() - recordedAtNanos;
+            if (idleNanos >= fetchIntervalNanos / 4) {
+                environment.getExecutor().execute(this::answerRequests);
+            }
+            if (idleNanos < REPLY_TIMER_COUNT * fetchIntervalNanos && isReplyTimerRunning.compareAndSet(false, true)) {
+                scheduleReplyTimer();
+            }
+        });
+    }
+
+    private void answerRequests() {
+        sharedServer.answerReads();
+        server.answerRequests();
     }
 
     private CompletableFuture<?> awaitCopies(long endCounter, long previousCount, long idleNanos) {

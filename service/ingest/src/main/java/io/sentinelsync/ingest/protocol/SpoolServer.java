@@ -7,8 +7,10 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.ingest.protocol.SharedReadMethods.ReaderHead;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadOutcome;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
@@ -41,12 +43,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolServer {
     /** With this many events waiting, a read is answered, so that the stream evaluates them before their sentinel event arrives. */
-    private static final int EARLY_REPLY_EVENT_COUNT = 64;
+    static final int EARLY_REPLY_EVENT_COUNT = 64;
 
     /** Bounds the time of a reply to a stream that reads a small part of the events. */
     private static final int MAX_SCAN_FACTOR = 16;
 
+    /** How long a request for heads waits. A third spool that only copies never has one. */
+    private static final Duration MAX_HEADS_WAIT = Duration.ofSeconds(1);
+
     private final Spool spool;
+    private final StampIndex stamps;
     private final IngestEnvironment environment;
     private final Function<StreamId, @Nullable StreamFilter> streamFilters;
     private final long fetchIntervalNanos;
@@ -61,21 +67,29 @@ final class SpoolServer {
 
     SpoolServer(
             Spool spool,
+            StampIndex stamps,
             IngestEnvironment environment,
             Function<StreamId, @Nullable StreamFilter> streamFilters,
             Duration fetchInterval) {
         this.spool = spool;
+        this.stamps = stamps;
         this.environment = environment;
         this.streamFilters = streamFilters;
         fetchIntervalNanos = fetchInterval.toNanos();
     }
 
     CompletableFuture<ReadReply> readEvents(ReadRequest request) {
+        return chainRead(request, this::awaitReply);
+    }
+
+    /** Passes {@code request} to {@code serve} once its predecessor has determined where it starts. */
+    CompletableFuture<ReadReply> chainRead(
+            ReadRequest request, Function<ReadRequest, CompletableFuture<ReadReply>> serve) {
         CompletableFuture<ReadRequest> next = continuations.getUnchecked(request.id());
         return (request.previousId() == 0 ? completedFuture(request) : continuations.getUnchecked(request.previousId()))
                 .thenCompose(start -> {
                     continuations.invalidate(request.previousId());
-                    return serveChainedRead(request.startAt(start.sentinel(), start.offset()), next);
+                    return serveChainedRead(request.startAt(start.sentinel(), start.offset()), serve, next);
                 })
                 .whenComplete((reply, failure) -> {
                     if (!next.isDone()) {
@@ -86,20 +100,76 @@ final class SpoolServer {
     }
 
     /** Completes {@code next} before the reply is encoded, so the next read runs on another thread meanwhile. */
-    private CompletableFuture<ReadReply> serveChainedRead(ReadRequest request, CompletableFuture<ReadRequest> next) {
+    private CompletableFuture<ReadReply> serveChainedRead(
+            ReadRequest request,
+            Function<ReadRequest, CompletableFuture<ReadReply>> serve,
+            CompletableFuture<ReadRequest> next) {
+        return serve.apply(request).thenApply(reply -> {
+            if (!reply.endsChain(request.maxBytes())) {
+                SentinelChange last = Iterables.getLast(Iterables.filter(reply.events(), SentinelChange.class), null);
+                SentinelId sentinel = last == null ? request.sentinel() : EventCodec.getSentinelId(last);
+                next.complete(request.startAt(sentinel, reply.nextOffset()));
+            }
+            return reply;
+        });
+    }
+
+    /** Serves {@code request} on the executor, once the spool has a sentinel event or enough other events for it. */
+    CompletableFuture<ReadReply> awaitReply(ReadRequest request) {
         StreamFilter filter = getFilter(request.streamId());
         long startNanos = environment.getNanos();
-        return awaitCondition(() -> isReadReady(request, filter, startNanos), startNanos)
-                .thenApplyAsync(unused -> serveRead(request, filter), environment.getExecutor())
-                .thenApply(reply -> {
-                    if (!reply.endsChain(request.maxBytes())) {
-                        SentinelChange last =
-                                Iterables.getLast(Iterables.filter(reply.events(), SentinelChange.class), null);
-                        SentinelId sentinel = last == null ? request.sentinel() : EventCodec.getSentinelId(last);
-                        next.complete(request.startAt(sentinel, reply.nextOffset()));
-                    }
-                    return reply;
-                });
+        return awaitCondition(
+                        () -> isReadReady(request, filter, startNanos), startNanos + SpoolMethods.MAX_WAIT.toNanos())
+                .thenApplyAsync(unused -> serveRead(request), environment.getExecutor());
+    }
+
+    /** Returns how many events follow the request's offset in the memory of the recording segment, or -1 if the offset is elsewhere. */
+    long countLiveEvents(ReadRequest request) {
+        Spool.Head head = spool.getHead();
+        Segment segment = head == null ? null : head.segment();
+        SegmentOffset offset = request.offset();
+        return segment != null
+                        && offset != null
+                        && offset.segmentId() == segment.getHeader().id()
+                        && segment.isInMemory(offset.eventIndex())
+                ? segment.getRecordedEventCount() - offset.eventIndex()
+                : -1;
+    }
+
+    /** Returns whether the reader has recorded a bump with a stamp for the stream after the request's sentinel event. */
+    boolean hasStampAfter(ReadRequest request) {
+        Spool.Head head = spool.getHead();
+        return head != null
+                && Math.min(head.sentinel().counter(), stamps.getStampedCounter(request.streamId()))
+                        > request.sentinel().counter();
+    }
+
+    /** Returns whether {@code reply} continues at the live end with nothing but sentinel events that have no stamp for the stream. */
+    boolean isDeferrable(StreamId streamId, ReadReply reply) {
+        List<ChangeEvent> events = reply.events();
+        return reply.outcome() == ReadOutcome.CONTINUED
+                && !reply.hasBacklog()
+                && Iterables.all(events, SentinelChange.class::isInstance)
+                && (events.isEmpty()
+                        || EventCodec.getSentinelId((SentinelChange) events.get(0))
+                                        .counter()
+                                > stamps.getStampedCounter(streamId));
+    }
+
+    CompletableFuture<List<ReaderHead>> awaitHeads(List<HeadRequest> requests) {
+        return awaitCondition(
+                        () -> requests.stream()
+                                .anyMatch(request -> findReaderHead(request).counter() > 0),
+                        environment.getNanos() + MAX_HEADS_WAIT.toNanos())
+                .thenApply(unused -> List.copyOf(Lists.transform(requests, this::findReaderHead)));
+    }
+
+    private ReaderHead findReaderHead(HeadRequest request) {
+        return Optional.ofNullable(streamFilters.apply(request.streamId()))
+                .flatMap(filter -> findHead(request, filter))
+                .map(head -> new ReaderHead(
+                        head.counter(), Math.min(head.counter(), stamps.getStampedCounter(request.streamId()))))
+                .orElse(ReaderHead.NONE);
     }
 
     CompletableFuture<Optional<SentinelId>> awaitHead(HeadRequest request) {
@@ -108,7 +178,7 @@ final class SpoolServer {
         return awaitCondition(
                         () -> request.positionCounter() == 0
                                 || findHead(request, filter).isPresent(),
-                        environment.getNanos())
+                        environment.getNanos() + SpoolMethods.MAX_WAIT.toNanos())
                 .thenApply(unused -> findHead(request, filter));
     }
 
@@ -124,12 +194,12 @@ final class SpoolServer {
         nextCheck.getAndSet(new CompletableFuture<>()).complete(true);
     }
 
-    /** Completes once {@code isReady} holds, or {@link SpoolMethods#MAX_WAIT} after {@code startNanos}. */
-    private CompletableFuture<Boolean> awaitCondition(BooleanSupplier isReady, long startNanos) {
+    /** Completes once {@code isReady} holds, or at the first check after {@code deadlineNanos}. */
+    private CompletableFuture<Boolean> awaitCondition(BooleanSupplier isReady, long deadlineNanos) {
         CompletableFuture<Boolean> check = requireNonNull(nextCheck.get());
-        return isReady.getAsBoolean() || environment.getNanos() - startNanos >= SpoolMethods.MAX_WAIT.toNanos()
+        return isReady.getAsBoolean() || environment.getNanos() - deadlineNanos >= 0
                 ? completedFuture(true)
-                : check.thenCompose(unused -> awaitCondition(isReady, startNanos));
+                : check.thenCompose(unused -> awaitCondition(isReady, deadlineNanos));
     }
 
     /** Fails if the node's metadata is behind, because it then cannot tell whether it holds the stream's position. */
@@ -170,7 +240,9 @@ final class SpoolServer {
                 || hasCandidate(request.sentinel().counter(), filter);
     }
 
-    private ReadReply serveRead(ReadRequest request, StreamFilter filter) {
+    /** Returns the events that the spool has for {@code request} now. It can read the disk. */
+    ReadReply serveRead(ReadRequest request) {
+        StreamFilter filter = getFilter(request.streamId());
         Spool.Head head = getCoveringHead(filter);
         long counter = request.sentinel().counter();
         SegmentOffset offset = request.offset();
@@ -250,12 +322,12 @@ final class SpoolServer {
         return spool.listSegments(segment -> segment.getFirstCounter() <= counter
                 && counter <= segment.getLastCounter()
                 && continuesFrom(segment, counter)
-                && segment.getHeader().coverage().covers(filter.getCollections()));
+                && filter.isCoveredBy(segment.getHeader().coverage()));
     }
 
     private Spool.@Nullable Head getCoveringHead(StreamFilter filter) {
         Spool.Head head = spool.getHead();
-        return head != null && head.coverage().covers(filter.getCollections()) ? head : null;
+        return head != null && filter.isCoveredBy(head.coverage()) ? head : null;
     }
 
     private static boolean continuesFrom(Segment segment, long counter) {

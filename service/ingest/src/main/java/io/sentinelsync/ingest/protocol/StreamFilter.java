@@ -37,6 +37,8 @@ public final class StreamFilter {
     /** A direct-mapped cache. Each element's monitor protects its fields. */
     private final CachedMask[] cachedMasks;
 
+    private volatile @Nullable CollectionFilter lastCoverage;
+
     /**
      * {@code maskFunction} takes a collection and a document. Bit {@code i} of its result may be 0 only if the document has no row
      * in the shard with index {@code i}, and the result may be 0 only if the rules do not reject the document either.
@@ -66,6 +68,16 @@ public final class StreamFilter {
 
     CollectionFilter getCollections() {
         return collections;
+    }
+
+    /** Every read asks this about the reader's coverage, so the last positive answer is cached. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCoveredBy(CollectionFilter coverage) {
+        if (coverage != lastCoverage && !coverage.covers(collections)) {
+            return false;
+        }
+        lastCoverage = coverage;
+        return true;
     }
 
     List<ShardId> listShards() {

@@ -58,7 +58,7 @@ record Block(long offset, int payloadLength, int payloadChecksum, long endEventI
     static List<ChangeEvent> decompressEvents(Bytes payload) {
         int size = (int) Zstd.getFrameContentSize(payload.array(), payload.offset(), payload.length());
         var reader = new BinaryReader(DirectBuffers.transformBytes(payload, size, Zstd::decompress));
-        return EventCodec.readEvents(reader, document -> Bytes.wrap(document.toArray()));
+        return EventCodec.readCopiedEvents(reader);
     }
 
     long getEndOffset() {

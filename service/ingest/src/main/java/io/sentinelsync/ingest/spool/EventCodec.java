@@ -94,8 +94,13 @@ public final class EventCodec {
         }
     }
 
+    /** Returns events that hold no reference to the input. */
+    public static List<ChangeEvent> readCopiedEvents(BinaryReader reader) {
+        return readEvents(reader, document -> Bytes.wrap(document.toArray()));
+    }
+
     /** {@code detach} receives each document as a view of the input. */
-    static List<ChangeEvent> readEvents(BinaryReader reader, UnaryOperator<Bytes> detach) {
+    private static List<ChangeEvent> readEvents(BinaryReader reader, UnaryOperator<Bytes> detach) {
         List<String> collections = new ArrayList<>();
         return reader.readList(unused -> readEvent(reader, collections, detach));
     }

@@ -10,6 +10,7 @@ import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class SegmentRecorder {
     private final long segmentBytes;
     private final RandomGenerator random;
     private final long cursorId;
+    private Consumer<SentinelDocument> bumpListener = bump -> {};
     private @Nullable Segment segment;
     private long segmentStartNanos;
     private @Nullable SentinelId lastSentinel;
@@ -64,6 +66,11 @@ public final class SegmentRecorder {
         endSegment(start);
     }
 
+    /** Makes the recorder pass each well-formed sentinel event to {@code listener} before a read can return it. */
+    public void setBumpListener(Consumer<SentinelDocument> listener) {
+        bumpListener = listener;
+    }
+
     /** Returns whether {@code events} include a write of the sentinel. */
     public boolean recordEvents(List<ChangeEvent> events, long nowNanos) {
         int start = 0;
@@ -93,8 +100,11 @@ public final class SegmentRecorder {
     }
 
     private void recordSentinel(SentinelChange event, long nowNanos) {
-        SentinelId current =
-                SentinelDocument.parse(event.document()) instanceof SentinelDocument document ? document.getId() : null;
+        SentinelId current = null;
+        if (SentinelDocument.parse(event.document()) instanceof SentinelDocument document) {
+            current = document.getId();
+            bumpListener.accept(document);
+        }
         boolean isSuccessor = current != null && lastSentinel != null && current.isSuccessorOf(lastSentinel);
         ResumeToken previousToken = lastToken;
         lastSentinel = current;
