@@ -95,13 +95,15 @@ public final class ServiceNode implements AutoCloseable {
         routes.addProcessRoutes(meters);
         addService(new AdminServer(config.admin().listen(), config.admin().tls(), router));
 
-        Source unguardedSource = addService(MongoSource.connect(config.source()));
+        MongoSource unguardedSource = addService(MongoSource.connect(config.source()));
         RocksResources rocks = addService(new RocksResources(config.cacheBytes()));
         Rpc rpc = addService(Rpc.start(config.rpc()));
         rpc.exportMeters(meters);
         ClusterNode member = addService(ClusterNode.open(config.cluster(), rpc, meters));
         ClusterClient cluster = member.getClient();
         Metadata metadata = cluster.metadata();
+        var sourceHost = new NodeSourceHost(metadata, config.cluster().dataDirectory());
+        unguardedSource.setHost(sourceHost);
         EventLog events = member.getEventLog();
         TraceLog trace = member.getTraceLog();
         RaftHost raftHost = member.getRaftHost();
@@ -136,6 +138,7 @@ public final class ServiceNode implements AutoCloseable {
                 SourceAddress.fromSettings(config.source()),
                 new EmptySourceCheck(cluster, unguardedSource),
                 config.sentinel()));
+        sourceHost.setSentinel(sentinel);
         Source source = sentinel.guardSource(unguardedSource);
         if (config.cluster().roles().contains(Role.STORAGE)) {
             addService(new StorageService(

@@ -42,6 +42,22 @@ public final class RawBson {
         output.writeInt32(start, output.getPosition() - start);
     }
 
+    /** Returns a copy of {@code document} with {@code fields} at its end. It copies the other elements without decoding them. */
+    public static Bytes replaceFields(Bytes document, BsonDocument fields) {
+        Bytes added = encodeDocument(fields);
+        var output = new BasicOutputBuffer(document.length() + added.length());
+        writeDocument(output, () -> {
+            for (BsonScanner field = scanDocument(document); field.nextElement(); ) {
+                if (!fields.containsKey(field.getName().toUtf8())) {
+                    int typeOffset = field.getNameOffset() - 1;
+                    output.writeBytes(field.getArray(), typeOffset, field.getValueEnd() - typeOffset);
+                }
+            }
+            output.writeBytes(added.array(), added.offset() + Integer.BYTES, added.length() - Integer.BYTES - 1);
+        });
+        return Bytes.wrap(output.getInternalBuffer(), 0, output.getPosition());
+    }
+
     /** Returns an immutable view that decodes fields on access. */
     public static RawBsonDocument wrapDocument(Bytes bson) {
         return new RawBsonDocument(bson.array(), bson.offset(), bson.length());

@@ -38,6 +38,9 @@ public interface SentinelStore {
     ImmutableSet<String> GENERATION_FIELDS = ImmutableSet.of(
             RULES_GENERATION_FIELD, MEMBERSHIP_GENERATION_FIELD, PROGRESS_GENERATION_FIELD, RULES_DIGEST_FIELD);
 
+    /** The lists of a bump's barriers and checkpoint requests. */
+    ImmutableSet<String> STAMP_FIELDS = ImmutableSet.of("barriers", "requests");
+
     /** Returns the sentinel as BSON, possibly stale, or null if it does not exist. */
     @Nullable
     Bytes readSentinel();
@@ -63,6 +66,14 @@ public interface SentinelStore {
     /** Bumps through any connection, so {@code fields} must have no stamp that a stream or client waits for. */
     default OptionalLong bumpSentinel(long epoch, long minCounter, long ceiling, BsonDocument fields) {
         return bumpSentinel(epoch, minCounter, ceiling, fields, () -> true);
+    }
+
+    /**
+     * Returns, without blocking, whether the source is known to be sharded. A round must then precede and follow every bump.
+     * {@link #bumpSentinel} runs both itself, and {@link #bumpAfterRound} leaves the following one to its caller.
+     */
+    default boolean isSharded() {
+        return false;
     }
 
     /**

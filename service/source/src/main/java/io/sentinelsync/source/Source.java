@@ -101,6 +101,9 @@ public interface Source extends SentinelStore, AutoCloseable {
     /** Returns the members of a replica set as of their last heartbeats, or nothing for another source. It does not block. */
     List<SourceMember> listMembers();
 
+    /** Returns the error that names the source shards for which all checkpoints wait, if any. It does not block. */
+    Optional<SourceException> findShardOutage();
+
     @Override
     void close();
 }

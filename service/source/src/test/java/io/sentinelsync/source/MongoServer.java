@@ -31,6 +31,7 @@ import org.bson.BsonString;
 /** A MongoDB process on a free loopback port, for tests. The programs are found on PATH. */
 public final class MongoServer implements AutoCloseable {
     private static final String REPLICA_SET = "rs0";
+
     private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
 
     private final Path logFile;
@@ -41,6 +42,11 @@ public final class MongoServer implements AutoCloseable {
     private volatile Process process;
 
     private MongoServer(Path directory, List<String> programAndOptions) throws IOException {
+        this(directory, programAndOptions, "");
+    }
+
+    /** {@code credentials} precede the host in the URI of {@link #getClient}. */
+    private MongoServer(Path directory, List<String> programAndOptions, String credentials) throws IOException {
         Files.createDirectories(directory);
         port = FreePorts.allocatePort();
         logFile = directory.resolve("server.log");
@@ -48,7 +54,8 @@ public final class MongoServer implements AutoCloseable {
         command.addAll(List.of(
                 "--bind_ip=127.0.0.1", "--port=" + port, "--nounixsocket", "--setParameter=enableTestCommands=1"));
         client = MongoClients.create(MongoClientSettings.builder()
-                .applyConnectionString(new ConnectionString("mongodb://" + getAddress() + "/?directConnection=true"))
+                .applyConnectionString(new ConnectionString(
+                        "mongodb://%s%s/?directConnection=true&authSource=admin".formatted(credentials, getAddress())))
                 .applyToServerSettings(server -> server.minHeartbeatFrequency(50, MILLISECONDS))
                 .applyToClusterSettings(cluster -> cluster.serverSelectionTimeout(5, SECONDS))
                 .build());
@@ -93,6 +100,14 @@ public final class MongoServer implements AutoCloseable {
     public static MongoServer startRouter(Path directory, MongoServer configServer) throws IOException {
         return new MongoServer(
                 directory, List.of("mongos", "--configdb=" + REPLICA_SET + "/" + configServer.getAddress()));
+    }
+
+    /** Starts a process of a cluster with access control. Its client authenticates as the cluster's own user. */
+    static MongoServer startWithKeyFile(Path directory, Path keyFile, List<String> programAndOptions)
+            throws IOException {
+        List<String> options = new ArrayList<>(programAndOptions);
+        options.add("--keyFile=" + keyFile);
+        return new MongoServer(directory, options, "__system:%s@".formatted(Files.readString(keyFile)));
     }
 
     /** Returns {@code host:port}. */
@@ -233,7 +248,8 @@ public final class MongoServer implements AutoCloseable {
         waitUntilHelloHas("isWritablePrimary");
     }
 
-    private void startProcess() throws IOException {
+    /** Starts the killed process on the same data and port, and returns when it answers. */
+    public void startProcess() throws IOException {
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
@@ -241,7 +257,7 @@ public final class MongoServer implements AutoCloseable {
         waitUntilHelloHas("ok");
     }
 
-    private void waitUntilHelloHas(String field) {
+    void waitUntilHelloHas(String field) {
         await().atMost(START_TIMEOUT)
                 .failFast(() -> assertThat(process.isAlive())
                         .withFailMessage(() -> command + " exited:\n" + readLog())

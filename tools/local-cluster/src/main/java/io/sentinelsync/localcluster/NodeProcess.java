@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.core.Json;
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.localcluster.LocalClusterSettings.ProcessOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +19,9 @@ import java.util.function.BooleanSupplier;
 /** The files and the operating system process of one local service or simulator node. */
 record NodeProcess(Path directory) {
     private static final String MAIN_CLASS = "io.sentinelsync.cli.Main";
+
+    /** These system properties enable unreleased features, and a node inherits them. */
+    private static final String TEST_PROPERTY_PREFIX = "sentinelsync.test.";
 
     private record Launch(String subcommand, ProcessOptions options) {}
 
@@ -49,9 +51,9 @@ record NodeProcess(Path directory) {
 
             command.addAll(JavaCommand.createCommand());
             command.addAll(launch.options().jvmOptions());
-            if (Boolean.getBoolean(ShardId.TEST_PROPERTY)) {
-                command.add("-D%s=true".formatted(ShardId.TEST_PROPERTY));
-            }
+            System.getProperties().stringPropertyNames().stream()
+                    .filter(name -> name.startsWith(TEST_PROPERTY_PREFIX))
+                    .forEach(name -> command.add("-D%s=%s".formatted(name, System.getProperty(name))));
             if (!isDetached) {
                 command.add("-D%s=%d"
                         .formatted(

@@ -36,7 +36,7 @@ record Diagnosis(
         List<SourceMember> sourceMembers,
         StorageStatus storage,
         List<LoadSample> load,
-        List<Condition> ruleSetConditions) {
+        List<Condition> otherConditions) {
     /** Returns the most severe conditions first. */
     List<Condition> listConditions() {
         Set<NodeId> reachableNodes = nodes.stream()
@@ -51,7 +51,7 @@ record Diagnosis(
                 .flatMap(node -> Stream.ofNullable(node.report()))
                 .flatMap(report -> Stream.ofNullable(report.gateway()))
                 .toList();
-        List<Condition> conditions = new ArrayList<>(ruleSetConditions);
+        List<Condition> conditions = new ArrayList<>(otherConditions);
         if (!hasQuorum) {
             int runningCount = reachableNodes.size() + waitingNodes.size();
             String remedy = runningCount < nodes.size()

@@ -3,6 +3,7 @@ package io.sentinelsync.control.status;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
 import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -15,6 +16,11 @@ final class SourceOutage {
             "(%s|%s): (.*)".formatted(SourceError.SOURCE_UNAVAILABLE, SourceError.SOURCE_TIMEOUT), Pattern.DOTALL);
 
     private SourceOutage() {}
+
+    static Condition describeShardOutage(SourceException outage) {
+        return Condition.ofCluster(
+                Severity.CRITICAL, Code.SOURCE_UNREACHABLE, outage.getCode() + ": " + outage.getMessage());
+    }
 
     /**
      * Moves the cause into a condition of the cluster, if several of {@code conditions} report an outage. A source that

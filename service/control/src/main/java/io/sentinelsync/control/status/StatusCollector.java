@@ -39,6 +39,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Queries all nodes. It works without a quorum, and shows a node that does not answer as unreachable. Methods block. */
@@ -91,7 +92,10 @@ public final class StatusCollector {
                 source.listMembers(),
                 storageStatus.join(),
                 load.join(),
-                RuleSetConditions.listConditions(metadata));
+                Stream.concat(
+                                RuleSetConditions.listConditions(metadata).stream(),
+                                source.findShardOutage().map(SourceOutage::describeShardOutage).stream())
+                        .toList());
         List<Condition> conditions = diagnosis.listConditions();
         return new ClusterStatus(
                 diagnosis.time(),

@@ -29,6 +29,7 @@ public final class BumpScheduler {
     private Map<Stamp, Long> inFlight = new LinkedHashMap<>();
     private long lastSequence;
     private long maxRequestSequence = Long.MAX_VALUE;
+    private boolean holdsBarriers;
     private boolean hasLastBumpFailed;
     private OptionalLong lastStartNanos = OptionalLong.empty();
 
@@ -64,6 +65,11 @@ public final class BumpScheduler {
         maxRequestSequence = sequence;
     }
 
+    /** From now on, the methods about checkpoint requests apply to barriers too. */
+    void holdBarriers() {
+        holdsBarriers = true;
+    }
+
     long getMinIntervalNanos() {
         return minIntervalNanos;
     }
@@ -81,8 +87,8 @@ public final class BumpScheduler {
         return isRequestAfter(entry, maxRequestSequence);
     }
 
-    private static boolean isRequestAfter(Map.Entry<Stamp, Long> entry, long sequence) {
-        return entry.getValue() > sequence && entry.getKey() instanceof Stamp.CheckpointRequest;
+    private boolean isRequestAfter(Map.Entry<Stamp, Long> entry, long sequence) {
+        return entry.getValue() > sequence && (holdsBarriers || entry.getKey() instanceof Stamp.CheckpointRequest);
     }
 
     /** Returns the time until {@link #startBump} can succeed, or empty if it awaits a stamp or the bump in flight. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Rounds overlap each other and the bump in flight, so a request rarely waits for its round to start. Each round covers all
  * waiting requests, and a bump takes the latest one that has finished. Until a stream registers an expectation, as it never
  * does on MongoDB, no request waits. Not thread-safe.
+ *
+ * <p>On a sharded source, barriers wait for a round too, and a round also follows each bump. One round can serve both purposes.
  */
 public final class RoundScheduler {
     private static final long EXPIRY_NANOS = 3 * Registration.REFRESH_INTERVAL.toNanos();
@@ -46,6 +48,8 @@ public final class RoundScheduler {
     private final Map<ShardId, Entry> entries = new LinkedHashMap<>();
 
     private boolean hasRounds;
+    private boolean isSharded;
+    private boolean awaitsFollowingRound;
     private int runningCount;
     private int countSinceBump;
     private long lastStartNanos;
@@ -69,14 +73,35 @@ public final class RoundScheduler {
         }
     }
 
+    /** Must precede each other call once the source is known to be sharded. */
+    public void markSharded() {
+        if (!isSharded) {
+            isSharded = true;
+            hasRounds = true;
+            startedSequence = 0;
+            lastRound = null;
+            bumps.holdBarriers();
+            bumps.holdRequestsAfter(0);
+        }
+    }
+
+    /** Records the source's acknowledgement of a bump. */
+    public void completeBump(Bump bump) {
+        // Without a round, the store has run both rounds itself.
+        awaitsFollowingRound |= isSharded && bump.round() != null;
+    }
+
     /** Returns a round that the caller must run and pass to {@link #finishRound}, or null. Call it after each other method. */
     public @Nullable StartedRound startRound(long nowNanos) {
-        if (!hasRounds
-                || Math.max(runningCount, countSinceBump) >= MAX_ROUND_COUNT
-                || (runningCount > 0 && nowNanos - lastStartNanos < bumps.getMinIntervalNanos())
-                || !bumps.hasRequestsAfter(startedSequence)) {
+        if (!hasRounds || Math.max(runningCount, countSinceBump) >= MAX_ROUND_COUNT) {
             return null;
         }
+        if (!awaitsFollowingRound
+                && ((runningCount > 0 && nowNanos - lastStartNanos < bumps.getMinIntervalNanos())
+                        || !bumps.hasRequestsAfter(startedSequence))) {
+            return null;
+        }
+        awaitsFollowingRound = false;
         runningCount++;
         lastStartNanos = nowNanos;
         startedSequence = bumps.getLastSequence();
@@ -124,7 +149,7 @@ public final class RoundScheduler {
             return null;
         }
         countSinceBump = 0;
-        if (stamps.stream().noneMatch(Stamp.CheckpointRequest.class::isInstance)) {
+        if (!isSharded && stamps.stream().noneMatch(Stamp.CheckpointRequest.class::isInstance)) {
             return new Bump(stamps, null, List.of());
         }
         return new Bump(

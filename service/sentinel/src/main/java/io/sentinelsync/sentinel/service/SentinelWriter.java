@@ -197,6 +197,7 @@ final class SentinelWriter implements AutoCloseable {
         long startNanos = System.nanoTime();
         lock.lock();
         try {
+            checkSharding();
             started = rounds.startRound(startNanos);
         } finally {
             lock.unlock();
@@ -205,6 +206,13 @@ final class SentinelWriter implements AutoCloseable {
             Futures.onCompletion(
                     Futures.composeAsync(() -> store.startRound(started.request()), Runnable::run),
                     (round, failure) -> finishRound(started, round, startNanos));
+        }
+    }
+
+    @GuardedBy("lock")
+    private void checkSharding() {
+        if (store.isSharded()) {
+            rounds.markSharded();
         }
     }
 
@@ -226,6 +234,7 @@ final class SentinelWriter implements AutoCloseable {
         try {
             while (true) {
                 long nowNanos = System.nanoTime();
+                checkSharding();
                 Bump bump = rounds.startBump(nowNanos);
                 if (bump != null) {
                     return new DueBump(bump, bump.round() == null ? nowNanos : lastRoundStartNanos);
@@ -251,7 +260,7 @@ final class SentinelWriter implements AutoCloseable {
                     updater.getLastReport(),
                     report -> bump.recipients().forEach(node -> sendReport.accept(node, report)));
         }
-        for (Waiter waiter : finishBump(acknowledged)) {
+        for (Waiter waiter : finishBump(bump, acknowledged)) {
             if (acknowledged) {
                 waitTimer.record(Math.max(0, startNanos - waiter.submittedNanos()), NANOSECONDS);
                 waiter.acknowledgement().complete(Duration.ofNanos(endNanos - waiter.submittedNanos()));
@@ -280,10 +289,11 @@ final class SentinelWriter implements AutoCloseable {
     }
 
     /** Returns the waiters whose stamps are now all written, or after a failure those whose stamps may be discarded. */
-    private List<Waiter> finishBump(boolean acknowledged) {
+    private List<Waiter> finishBump(Bump bump, boolean acknowledged) {
         lock.lock();
         try {
             if (acknowledged) {
+                rounds.completeBump(bump);
                 return removeWaiters(scheduler.completeBump());
             }
             return scheduler.failBump() ? removeWaiters(Long.MAX_VALUE) : List.of();

@@ -16,7 +16,6 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
-import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the collections of the replicated database. It creates only the sentinel's. Not thread-safe. */
 final class Catalog {
@@ -135,24 +134,13 @@ final class Catalog {
 
     /** Returns whether {@code entry} lacks post-images and the user's roles allow enabling them. */
     boolean canEnablePostImages(Entry entry) {
-        if (!lacksPostImages(entry)) {
-            return false;
-        }
-        BsonDocument user = session.runCommand(BsonDocument.parse("{connectionStatus: 1, showPrivileges: true}"))
-                .getDocument("authInfo");
-        // A server that lists collections for a connection without a user has no access control.
-        return user.getArray("authenticatedUsers").isEmpty()
-                || user.getArray("authenticatedUserPrivileges").stream()
-                        .map(BsonValue::asDocument)
-                        .filter(privilege -> privilege.getArray("actions").contains(new BsonString("collMod")))
-                        .map(privilege -> privilege.getDocument("resource"))
-                        .anyMatch(resource -> coversName(resource.get("db"), session.getDatabase())
-                                && coversName(resource.get("collection"), entry.name()));
+        return lacksPostImages(entry)
+                && new SourcePrivileges(session).allowsAction("collMod", session.getDatabase(), entry.name());
     }
 
     /** On MongoDB, creates the sentinel's collection with post-images or enables them. */
     void prepareSentinelCollection() {
-        if (dialect != SourceDialect.MONGODB) {
+        if (!dialect.isMongoDb()) {
             return;
         }
         Optional<Entry> entry = findEntry(SentinelStore.COLLECTION);
@@ -177,7 +165,7 @@ final class Catalog {
     }
 
     boolean lacksPostImages(Entry entry) {
-        return dialect == SourceDialect.MONGODB && entry.hasChangeEvents() && !entry.hasPostImages();
+        return dialect.isMongoDb() && entry.hasChangeEvents() && !entry.hasPostImages();
     }
 
     /** Runs collMod. The write concern is 1, because {@code maxTimeMillis} would also limit the wait for replication. */
@@ -185,12 +173,6 @@ final class Catalog {
         session.runCommand(createPostImagesCommand("collMod", entry.name())
                 .append("maxTimeMS", new BsonInt32(maxTimeMillis))
                 .append("writeConcern", new BsonDocument("w", new BsonInt32(1))));
-    }
-
-    /** An empty name in a privilege's resource stands for every name. */
-    private static boolean coversName(@Nullable BsonValue resourceName, String name) {
-        return resourceName instanceof BsonString text
-                && (text.getValue().isEmpty() || text.getValue().equals(name));
     }
 
     private List<Entry> readEntries(BsonDocument query) {

@@ -105,10 +105,11 @@ final class ChangeBatchReader implements RawEventReader {
         int batchSize = Math.min(
                 batchSizer.computeEventCount(targetBytes),
                 history.transferLimit().getMaxEventCount());
+        Duration awaitTime = dialect == SourceDialect.SHARDED_MONGODB
+                ? ShardedEventReader.AWAIT_TIME
+                : history.timeout().getAwaitTime();
         BsonDocument getMoreOptions = new BsonDocument("batchSize", new BsonInt32(batchSize))
-                .append(
-                        "maxTimeMS",
-                        new BsonInt64(history.timeout().getAwaitTime().toMillis()));
+                .append("maxTimeMS", new BsonInt64(awaitTime.toMillis()));
         long startNanos = System.nanoTime();
         List<Bytes> batch = monitoredSession == null
                 ? readDirectly(current, getMoreOptions)

@@ -36,6 +36,8 @@ final class ChangeStreamCommands {
             // collection.
             // MongoDB marks the inserts of cloneCollectionAsCapped as a migration's, and omits those by default.
             case MONGODB -> BsonDocument.parse("{fullDocument: 'whenAvailable', showMigrationEvents: true}");
+            // Mongos refuses that option, and cloneCollectionAsCapped too.
+            case SHARDED_MONGODB -> BsonDocument.parse("{fullDocument: 'whenAvailable'}");
         };
         if (resumeAfter != null) {
             options.append("resumeAfter", RawBson.wrapDocument(resumeAfter.bytes()));
@@ -43,7 +45,7 @@ final class ChangeStreamCommands {
         var pipeline = new BsonArray(List.of(
                 new BsonDocument("$changeStream", options),
                 new BsonDocument("$match", createEventQuery(dialect, new BsonString(database), filter)),
-                new BsonDocument("$project", createProjection(filter))));
+                new BsonDocument("$project", createProjection(dialect, filter))));
         return new BsonDocument("aggregate", new BsonInt32(1))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
@@ -80,7 +82,7 @@ final class ChangeStreamCommands {
 
     private static BsonDocument createEventQuery(SourceDialect dialect, BsonString database, CollectionFilter filter) {
         return switch (dialect) {
-            case MONGODB ->
+            case MONGODB, SHARDED_MONGODB ->
                 createCall(
                         "$or",
                         createNameExpression("$ns.coll", filter),
@@ -131,10 +133,13 @@ final class ChangeStreamCommands {
      * Leaves out updateDescription, which can double an event's size and take it above the 16 MiB limit, and replaces a
      * post-image that fails its filter with {@code false}.
      */
-    private static BsonDocument createProjection(CollectionFilter filter) {
+    private static BsonDocument createProjection(SourceDialect dialect, CollectionFilter filter) {
         BsonDocument projection =
                 BsonDocument.parse("{operationType: 1, ns: 1, to: 1, documentKey: 1, fullDocument: 1}");
-        if (!filter.documentFilters().isEmpty()) {
+        if (dialect == SourceDialect.SHARDED_MONGODB) {
+            // ShardKeyChanges reads the shard key from post-images, so none is replaced.
+            projection.putAll(BsonDocument.parse("{lsid: 1, txnNumber: 1}"));
+        } else if (!filter.documentFilters().isEmpty()) {
             var arguments = new BsonArray(List.of(
                     ExclusionExpression.translateFilters(filter.documentFilters()),
                     BsonBoolean.FALSE,

@@ -75,6 +75,9 @@ final class CollectionScanner {
     private final String collection;
     private final Duration readTimeout;
 
+    /** Is set by each read of the sentinel. */
+    private BsonDocument readConcern = SentinelCollection.MAJORITY_READ;
+
     CollectionScanner(PinnedSession session, Catalog catalog, String collection, Duration readTimeout) {
         this.readTimeout = readTimeout;
         this.session = session;
@@ -201,7 +204,7 @@ final class CollectionScanner {
     Chunk readChunk(StreamId streamId, KeyRange range, BsonDocument filter, int maxDocumentCount) {
         checkBound(range.start());
         checkBound(range.end());
-        Bytes sentinel = SentinelCollection.readSentinel(session);
+        Bytes sentinel = readSentinel();
         Optional<Catalog.Entry> entry = catalog.findEntry(collection);
         if (entry.isPresent() && !entry.get().hasChangeEvents()) {
             // A view or time series has taken the name. No event would update its documents.
@@ -210,8 +213,11 @@ final class CollectionScanner {
         boolean hasCollation = entry.map(Catalog.Entry::hasCollation).orElse(false);
         List<Bytes> batch = new ArrayList<>();
         for (BsonDocument keyCondition : KeyConditions.createConditions(range)) {
-            Page page = readPage(streamId, keyCondition, filter, maxDocumentCount - batch.size(), hasCollation)
-                    .omitNextType(keyCondition);
+            int limit = maxDocumentCount - batch.size();
+            Page page = isSharded()
+                    ? readShardedPage(streamId, keyCondition, limit, hasCollation)
+                    : readPage(streamId, keyCondition, filter, limit, hasCollation)
+                            .omitNextType(keyCondition);
             batch.addAll(page.documents());
             if (!page.isComplete() || batch.stream().mapToLong(Bytes::length).sum() >= MAX_BYTES_BEFORE_NEXT_TYPE) {
                 List<ScannedDocument> documents = parseDocuments(batch, range);
@@ -232,6 +238,65 @@ final class CollectionScanner {
         return new Chunk(sentinel, parseDocuments(batch, range), range, null, identity);
     }
 
+    private boolean isSharded() {
+        return catalog.getDialect() == SourceDialect.SHARDED_MONGODB;
+    }
+
+    /** Another source shard's majority read can be older than the sentinel (A5), unless it names the time of this read. */
+    private @Nullable Bytes readSentinel() {
+        Bytes sentinel = SentinelCollection.readSentinel(session);
+        if (isSharded()) {
+            readConcern = new BsonDocument("level", new BsonString("majority"))
+                    .append("afterClusterTime", session.getOperationTime());
+        }
+        return sentinel;
+    }
+
+    /**
+     * Each source shard can have a document with the same {@code _id}. A filter or the end of a page would hide one of the two,
+     * so the query has no filter and reads one document more than the page takes.
+     */
+    private Page readShardedPage(StreamId streamId, BsonDocument keyCondition, int limit, boolean hasCollation) {
+        Page page = readPage(
+                        streamId,
+                        keyCondition,
+                        new BsonDocument(),
+                        Math.min(limit, Integer.MAX_VALUE - 1) + 1,
+                        hasCollation)
+                .omitNextType(keyCondition);
+        List<Bytes> documents = page.documents();
+        DocumentKey previousKey = DocumentKey.BEFORE_ALL;
+        for (Bytes document : documents) {
+            DocumentKey key = parseKey(document);
+            if (key.equals(previousKey)) {
+                throw createDuplicateError(key);
+            }
+            previousKey = key;
+        }
+        return page.isComplete() && documents.size() < limit
+                ? page
+                : new Page(
+                        documents.subList(0, Math.min(limit, documents.size() - (page.isComplete() ? 0 : 1))), false);
+    }
+
+    /** The source shards read a page at different times, so it can also have a document from before and after a change of its shard key. */
+    private SourceException createDuplicateError(DocumentKey key) {
+        BsonDocument find = createCommand("find")
+                .append("filter", new BsonDocument("_id", RawBson.encodeKeys(Map.of("$eq", key))))
+                .append("projection", new BsonDocument("_id", new BsonInt32(1)))
+                .append("readConcern", new BsonDocument("level", new BsonString("snapshot")));
+        if (CommandCursor.readAll(session, session.getDatabase(), find).size() < 2) {
+            return new SourceException(
+                    SourceError.SOURCE_UNAVAILABLE,
+                    "The document %s of the collection %s moved to another source shard during a read."
+                            .formatted(key, collection));
+        }
+        return new SourceException(
+                SourceError.COLLECTION_UNSUPPORTED,
+                "The collection %s has documents with the same %s on several source shards.".formatted(collection, key),
+                "delete all but one of them, or store them under another _id. Replication then continues by itself.");
+    }
+
     /** MongoDB needs it too: a majority read on 6.0 sees an uncommitted drop or rename, which has no event if it is rolled back. */
     private static String getIdentity(Optional<Catalog.Entry> entry) {
         return entry.map(Catalog.Entry::identity).orElse(Chunk.ABSENT_IDENTITY);
@@ -240,11 +305,11 @@ final class CollectionScanner {
     /** Overrides the session's maxTimeMS, which would cover the whole cursor. Without a filter, each batch takes a bounded time. */
     boolean visitDocuments(
             StreamId streamId, Predicate<@Nullable Bytes> acceptsSentinel, Consumer<List<ScannedDocument>> visitor) {
-        if (!acceptsSentinel.test(SentinelCollection.readSentinel(session))) {
+        if (!acceptsSentinel.test(readSentinel())) {
             return false;
         }
         BsonDocument find = new BsonDocument("find", new BsonString(collection))
-                .append("readConcern", SentinelCollection.MAJORITY_READ)
+                .append("readConcern", readConcern)
                 .append("maxTimeMS", new BsonInt32(0))
                 .append("comment", new BsonString(streamId.toString()));
         try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
@@ -290,15 +355,16 @@ final class CollectionScanner {
                 .append("sort", new BsonDocument("_id", new BsonInt32(1)))
                 .append("limit", new BsonInt32(limit))
                 .append("batchSize", new BsonInt32(limit))
-                .append("readConcern", SentinelCollection.MAJORITY_READ)
+                .append("readConcern", readConcern)
                 .append("comment", new BsonString(streamId.toString()));
     }
 
     private Page readMatches(BsonDocument find, int limit) {
         try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
-            List<Bytes> batch = List.of();
-            while (batch.isEmpty() && !cursor.isExhausted()) {
-                batch = cursor.readBatch(new BsonDocument());
+            List<Bytes> batch = new ArrayList<>();
+            // A page of a sharded source omits its last document.
+            while (batch.size() < (isSharded() ? 2 : 1) && !cursor.isExhausted()) {
+                batch.addAll(cursor.readBatch(new BsonDocument()));
             }
             return new Page(batch, cursor.isExhausted() && batch.size() < limit);
         }

@@ -28,7 +28,7 @@ final class DriverErrors {
     static final int NAMESPACE_EXISTS = 48;
     static final int MAX_TIME_EXPIRED = 50;
     static final int DUPLICATE_KEY = 11000;
-    private static final int UNAUTHORIZED = 13;
+    static final int UNAUTHORIZED = 13;
     private static final int INVALID_OPTIONS = 72;
     private static final int COMMAND_NOT_SUPPORTED = 115;
     private static final int OBJECT_TOO_LARGE = 10334;

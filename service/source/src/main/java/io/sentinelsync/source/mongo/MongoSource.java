@@ -24,6 +24,8 @@ import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.RoundRequest;
+import io.sentinelsync.source.RoundResult;
+import io.sentinelsync.source.ShardedSourceHost;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -48,13 +50,14 @@ import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Source} on Azure DocumentDB or a MongoDB replica set. */
+/** A {@link Source} on Azure DocumentDB or MongoDB. */
 public final class MongoSource implements Source {
     private static final int MAX_KEY_QUERY_COUNT = 8;
 
     private final SourceClients clients;
     private final SentinelCollection sentinel;
     private final CatalogChecker checker;
+    private final ShardRounds shardRounds;
     private final Map<ShardId, CursorHistory> cursorHistories = new ConcurrentHashMap<>();
     private final PostImageEnabler postImageEnabler = new PostImageEnabler();
     private final ScanIndexes scanIndexes = new ScanIndexes();
@@ -82,7 +85,9 @@ public final class MongoSource implements Source {
 
     private MongoSource(SourceSettings settings) {
         clients = new SourceClients(settings, null);
-        sentinel = new SentinelCollection(clients);
+        shardRounds = new ShardRounds(clients, cursorExecutor);
+        clients.setShardProbe(shardRounds::startProbe);
+        sentinel = new SentinelCollection(clients, shardRounds);
         scanTimeout = new TimeoutLevel(settings.operationTimeout(), 1);
         catalogTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
         checker = new CatalogChecker(clients, keyExecutor, cursorExecutor);
@@ -92,6 +97,11 @@ public final class MongoSource implements Source {
     /** Validates {@code settings} and connects in the background, so it succeeds while the source is down. */
     public static MongoSource connect(SourceSettings settings) {
         return new MongoSource(settings);
+    }
+
+    /** Replaces {@link ShardedSourceHost#STANDALONE}. A node calls it before its first use of the source. */
+    public void setHost(ShardedSourceHost host) {
+        clients.setHost(host);
     }
 
     @Override
@@ -163,6 +173,9 @@ public final class MongoSource implements Source {
                     clients.openReadSession(history.timeout(), candidate -> candidate.equals(server))) {
                 var catalog = new Catalog(catalogSession, dialect);
                 catalog.listSupportedEntries(required);
+                if (dialect == SourceDialect.SHARDED_MONGODB) {
+                    new SourcePrivileges(catalogSession).requireShardedPrivileges();
+                }
                 catalog.prepareSentinelCollection();
             }
             RenameDetector renames = dialect == SourceDialect.DOCUMENTDB
@@ -171,15 +184,27 @@ public final class MongoSource implements Source {
                             new RenameQueries(clients, history.timeout(), server, keyExecutor),
                             history.excludedNames().getAndSet(Set.of()))
                     : null;
+            ReadPreference shardPreference = isShared && dialect == SourceDialect.SHARDED_MONGODB
+                    ? clients.getShardReadPreference()
+                    : ReadPreference.primary();
+            session.setAggregatePreference(shardPreference);
             RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
-            if (isShared && dialect == SourceDialect.MONGODB) {
+            if (isShared && dialect.isMongoDb()) {
                 List<RawEventReader> parts = new ArrayList<>(List.of(reader));
                 boolean isSplit = history.splitPolicy().beginCursor(resumeAfter != null, System.nanoTime());
                 while (isSplit && parts.size() < SplitEventReader.PART_COUNT) {
                     PinnedSession partSession = clients.openBoundSession(requireNonNull(server), history.timeout());
+                    partSession.setAggregatePreference(shardPreference);
                     parts.add(new ChangeBatchReader(clients, partSession, dialect, history, cursorExecutor));
                 }
                 reader = new SplitEventReader(parts, history.splitPolicy(), cursorExecutor);
+            }
+            if (dialect == SourceDialect.SHARDED_MONGODB) {
+                reader = new ShardedEventReader(
+                        reader,
+                        () -> readTopologyHash(requireNonNull(server)),
+                        clients.getHost(),
+                        history.timeout().getAwaitTime());
             }
             cursor = new MongoChangeCursor(
                     reader,
@@ -212,6 +237,12 @@ public final class MongoSource implements Source {
     @Override
     public CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
         return checker.checkCatalog(filter, keys);
+    }
+
+    private long readTopologyHash(ServerAddress router) {
+        try (PinnedSession session = clients.openBoundSession(router, clients.getBaseTimeout())) {
+            return SourceShardList.readShardList(session).computeHash();
+        }
     }
 
     private CollectionListing readListing(PinnedSession session, CollectionFilter filter) {
@@ -293,7 +324,8 @@ public final class MongoSource implements Source {
     /** Also estimates how long a spool of {@code spoolBytes} lasts. */
     public List<Finding> checkSource(CollectionFilter filter, OptionalLong spoolBytes) {
         return runRead(
-                scanTimeout, session -> new SourceChecker(this, clients, session).checkSource(filter, spoolBytes));
+                scanTimeout,
+                session -> new SourceChecker(this, clients, shardRounds, session).checkSource(filter, spoolBytes));
     }
 
     @Override
@@ -309,7 +341,23 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public boolean isSharded() {
+        return clients.isSharded();
+    }
+
+    @Override
+    public Optional<SourceException> findShardOutage() {
+        return shardRounds.findOutage();
+    }
+
+    @Override
     public CompletableFuture<Round> startRound(RoundRequest request) {
+        if (isSharded()) {
+            return shardRounds
+                    .startRound()
+                    .handle((round, failure) ->
+                            round == null ? Round.NONE : new Round(Round.NONE.getResult(), round));
+        }
         ServerAddress server = sentinel.getLastServer();
         return server == null || clients.findLastDialect() == SourceDialect.MONGODB
                 ? Source.super.startRound(request)

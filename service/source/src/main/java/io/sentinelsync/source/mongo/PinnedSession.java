@@ -11,12 +11,15 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.connection.ClusterDescription;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
+import org.bson.BsonTimestamp;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +48,10 @@ final class PinnedSession implements AutoCloseable {
     private final @Nullable TimeoutLevel timeout;
     private final ClientRecovery recovery;
     private final SocketInspector sockets;
+    private final BooleanSupplier isSharded;
     private final ClientSession session;
+
+    private ReadPreference aggregatePreference = ReadPreference.primary();
 
     PinnedSession(
             MongoClient client,
@@ -54,7 +60,8 @@ final class PinnedSession implements AutoCloseable {
             PinningServerSelector.Pin pin,
             @Nullable TimeoutLevel timeout,
             ClientRecovery recovery,
-            SocketInspector sockets) {
+            SocketInspector sockets,
+            BooleanSupplier isSharded) {
         this.client = client;
         this.readTimeout = readTimeout;
         this.database = database;
@@ -62,6 +69,7 @@ final class PinnedSession implements AutoCloseable {
         this.timeout = timeout;
         this.recovery = recovery;
         this.sockets = sockets;
+        this.isSharded = isSharded;
         try {
             session = client.startSession(SESSION_OPTIONS);
         } catch (IllegalStateException e) {
@@ -81,6 +89,36 @@ final class PinnedSession implements AutoCloseable {
 
     ClusterDescription getCluster() {
         return client.getClusterDescription();
+    }
+
+    /** Chooses the members of the source shards for this session's change cursor. Every other command reads their primaries. */
+    void setAggregatePreference(ReadPreference preference) {
+        aggregatePreference = preference;
+    }
+
+    /** Makes MongoDB order this session's later writes after the reply that had {@code clusterTime}. */
+    void advanceClusterTime(BsonDocument clusterTime) {
+        session.advanceClusterTime(clusterTime);
+    }
+
+    /** Returns the {@code $clusterTime} of MongoDB's replies so far, which the service does not interpret. */
+    BsonDocument getClusterTime() {
+        return requireTime(session.getClusterTime());
+    }
+
+    /** Returns the {@code operationTime} of MongoDB's replies so far, which the service does not interpret. */
+    BsonTimestamp getOperationTime() {
+        return requireTime(session.getOperationTime());
+    }
+
+    /** Mongos omits the times until it has the config server's keys. */
+    private <T> T requireTime(@Nullable T time) {
+        if (time == null) {
+            throw new SourceException(
+                    SourceError.SOURCE_UNAVAILABLE,
+                    "The reply of server=%s has no cluster time.".formatted(getServer()));
+        }
+        return time;
     }
 
     /** Runs {@code command} on the replicated database. */
@@ -105,12 +143,18 @@ final class PinnedSession implements AutoCloseable {
     }
 
     private RawBsonDocument runCommand(String commandDatabase, BsonDocument command, boolean isOptional) {
+        // Mongos passes the read preference on to the source shards, whose secondaries would fail the probe of a
+        // socket.
+        ReadPreference shardPreference =
+                command.getFirstKey().equals("aggregate") ? aggregatePreference : ReadPreference.primary();
+        boolean canProbe = commandDatabase.equals(database) && shardPreference.equals(ReadPreference.primary());
         long startNanos = System.nanoTime();
         try {
             RawBsonDocument reply = pin.runPinned(readPreference -> sockets.runCommand(
                     addTimeLimit(command),
-                    commandDatabase.equals(database) ? () -> addTimeLimit(RouterSockets.createProbe()) : null,
-                    attempted -> sendCommand(commandDatabase, attempted, readPreference),
+                    canProbe ? () -> addTimeLimit(RouterSockets.createProbe()) : null,
+                    attempted -> sendCommand(
+                            commandDatabase, attempted, isSharded.getAsBoolean() ? shardPreference : readPreference),
                     pin::isConnectionAccepted,
                     () -> recovery.recordChangedRoute(client)));
             if (timeout != null) {

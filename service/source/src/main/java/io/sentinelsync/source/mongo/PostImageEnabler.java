@@ -21,6 +21,9 @@ final class PostImageEnabler {
     /** MongoDB aborts a transaction that waits 5 ms for a lock (maxTransactionLockRequestTimeoutMillis). */
     private static final int MAX_TIME_MILLIS = 3;
 
+    /** Through mongos, the command takes several majority writes, and the limit does not apply to the source shards' locks. */
+    private static final int SHARDED_MAX_TIME_MILLIS = 500;
+
     /** The collections whose command timed out within the last second. Streams repeat a failed poll much sooner. */
     private final Cache<Catalog.Entry, Boolean> recentTimeouts =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
@@ -39,7 +42,7 @@ final class PostImageEnabler {
                         SourceError.POST_IMAGES_PENDING,
                         ("The collection %s.%s stores no post-images, and collMod did not get its lock within"
                                         + " maxTimeMS=%d. Snapshots wait, and the service retries every second.")
-                                .formatted(catalog.getDatabase(), entry.name(), MAX_TIME_MILLIS),
+                                .formatted(catalog.getDatabase(), entry.name(), getMaxTimeMillis(catalog)),
                         "end the open transactions on the collection, or, at a time when its writes may wait, %s."
                                 .formatted(catalog.describeManualCommand(entry)));
             }
@@ -47,12 +50,16 @@ final class PostImageEnabler {
         return timeout;
     }
 
+    private static int getMaxTimeMillis(Catalog catalog) {
+        return catalog.getDialect() == SourceDialect.SHARDED_MONGODB ? SHARDED_MAX_TIME_MILLIS : MAX_TIME_MILLIS;
+    }
+
     private boolean tryEnablePostImages(Catalog catalog, Catalog.Entry entry) {
         if (recentTimeouts.getIfPresent(entry) != null) {
             return false;
         }
         try {
-            catalog.enablePostImages(entry, MAX_TIME_MILLIS);
+            catalog.enablePostImages(entry, getMaxTimeMillis(catalog));
             LOG.info("Enabled post-images on collection={}.", entry.name());
             return true;
         } catch (SourceException e) {

@@ -38,9 +38,12 @@ final class RetentionChecker {
 
     private final PinnedSession session;
     private final SourceDialect dialect;
+    private final Runnable beforeRead;
     private final Supplier<Map<String, WriteRate>> writeRates = Suppliers.memoize(this::measureWriteRates);
 
-    RetentionChecker(PinnedSession session, SourceDialect dialect) {
+    /** {@code beforeRead} makes the source deliver its earlier writes. */
+    RetentionChecker(PinnedSession session, SourceDialect dialect, Runnable beforeRead) {
+        this.beforeRead = beforeRead;
         this.session = session;
         this.dialect = dialect;
     }
@@ -49,7 +52,7 @@ final class RetentionChecker {
     List<Finding> checkRetention(CollectionFilter filter, OptionalLong spoolBytes) {
         List<Finding> findings = new ArrayList<>();
         findings.add(runCheck("retention", this::checkChangeLog));
-        if (dialect == SourceDialect.MONGODB) {
+        if (dialect.isMongoDb()) {
             findings.add(runCheck("post-image-expiry", this::checkPostImageExpiry));
         }
         spoolBytes.ifPresent(byteCount -> findings.add(runCheck(
@@ -125,6 +128,12 @@ final class RetentionChecker {
     private Finding checkChangeLog() {
         return switch (dialect) {
             case MONGODB -> checkOplog();
+            case SHARDED_MONGODB ->
+                new Finding(
+                        "retention",
+                        Severity.WARNING,
+                        "Mongos does not report the size of the source shards' oplogs. An outage of all three spools that outlasts the shortest one causes a re-snapshot.",
+                        "run rs.printReplicationInfo() on each source shard and on the config server, and check that its oplog lasts at least an hour.");
             case DOCUMENTDB ->
                 evaluateRetention(
                         DOCUMENTDB_LOG_BYTES,
@@ -196,6 +205,7 @@ final class RetentionChecker {
         try (var cursor = new CommandCursor(session, session.getDatabase(), aggregate)) {
             long startNanos = System.nanoTime();
             while (System.nanoTime() - startNanos < SAMPLE_NANOS && !cursor.isExhausted()) {
+                beforeRead.run();
                 for (Bytes encoded : cursor.readBatch(BsonDocument.parse("{maxTimeMS: 200}"))) {
                     BsonDocument event = RawBson.wrapDocument(encoded);
                     if (event.get("fullDocument") instanceof BsonDocument document) {

@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.Round;
@@ -38,6 +39,7 @@ final class SentinelCollection {
     private static final List<String> OWNER_FIELDS = List.of(SentinelStore.VERSION_FIELD, SentinelStore.CLUSTER_FIELD);
 
     private final SourceClients clients;
+    private final ShardRounds shardRounds;
 
     /** Other writes keep the base timeout: they take effect without an acknowledgement, and confirmations wait behind them. */
     private final TimeoutLevel latestReadTimeout;
@@ -48,7 +50,8 @@ final class SentinelCollection {
     /** Writes stay on one server until it fails, so that the failure of any other does not delay them. */
     private volatile @Nullable ServerAddress lastServer;
 
-    SentinelCollection(SourceClients clients) {
+    SentinelCollection(SourceClients clients, ShardRounds shardRounds) {
+        this.shardRounds = shardRounds;
         this.clients = clients;
         latestReadTimeout = new TimeoutLevel(clients.getBaseTimeout(), 0);
     }
@@ -80,6 +83,10 @@ final class SentinelCollection {
             long ceiling,
             BsonDocument fields,
             BooleanSupplier acceptsConnection) {
+        if (round.getConnection() instanceof ShardRounds.ShardRound shardRound) {
+            return writeBump(
+                    shardRound, epoch, minCounter, ceiling, fields, server -> acceptsConnection.getAsBoolean());
+        }
         var isOtherConnection = new AtomicBoolean();
         try {
             return bumpSentinel(epoch, minCounter, ceiling, fields, server -> {
@@ -104,6 +111,33 @@ final class SentinelCollection {
             long ceiling,
             BsonDocument fields,
             Predicate<@Nullable ServerAddress> acceptsServer) {
+        if (!isSharded()) {
+            return writeBump(null, epoch, minCounter, ceiling, fields, acceptsServer);
+        }
+        // The caller has chosen the stamps in fields, so this round follows them all.
+        OptionalLong counter = writeBump(shardRounds.runRound(), epoch, minCounter, ceiling, fields, acceptsServer);
+        // If this round fails, the one of the next bump delivers the event.
+        Futures.ignoreResult(shardRounds.startRound());
+        return counter;
+    }
+
+    private boolean isSharded() {
+        if (clients.findLastDialect() == null) {
+            try (PinnedSession session = openSession()) {
+                clients.detectDialect(session);
+            }
+        }
+        return clients.isSharded();
+    }
+
+    /** {@code shardRound} is null unless the source is sharded. */
+    private OptionalLong writeBump(
+            ShardRounds.@Nullable ShardRound shardRound,
+            long epoch,
+            long minCounter,
+            long ceiling,
+            BsonDocument fields,
+            Predicate<@Nullable ServerAddress> acceptsServer) {
         BsonDocument query = createIdQuery()
                 .append(SentinelStore.EPOCH_FIELD, new BsonInt64(epoch))
                 .append(
@@ -115,18 +149,15 @@ final class SentinelCollection {
                 query.append(name, new BsonDocument("$in", new BsonArray(List.of(fields.get(name), BsonNull.VALUE))));
             }
         }
-        BsonDocument increments = new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1))
-                .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-1));
-        var assignments = new BsonDocument();
-        var maxima = new BsonDocument();
-        fields.forEach((name, value) ->
-                (SentinelStore.GENERATION_FIELDS.contains(name) ? maxima : assignments).append(name, value));
-        BsonDocument update = new BsonDocument("$inc", increments).append("$set", assignments);
-        if (!maxima.isEmpty()) {
-            update.append("$max", maxima);
-        }
+
         try (PinnedSession session = clients.openWriteSession(server -> server.equals(lastServer), acceptsServer)) {
-            BsonDocument written = modifySentinel(session, query, update);
+            BsonDocument written = modifySentinel(
+                    session,
+                    query,
+                    createUpdate(shardRound == null ? fields : shardRounds.prepareBump(session, shardRound, fields)));
+            if (shardRound != null && !written.isEmpty()) {
+                shardRounds.recordBump(session, fields);
+            }
             // A query also matches an array that contains the epoch, and $inc keeps a fraction.
             if (written.get(SentinelStore.EPOCH_FIELD) instanceof BsonNumber
                     && written.get(SentinelStore.COUNTER_FIELD) instanceof BsonNumber counter
@@ -140,6 +171,17 @@ final class SentinelCollection {
             }
             throw e;
         }
+    }
+
+    private static BsonDocument createUpdate(BsonDocument fields) {
+        BsonDocument increments = new BsonDocument(SentinelStore.COUNTER_FIELD, new BsonInt64(1))
+                .append(SentinelStore.COMPLEMENT_FIELD, new BsonInt64(-1));
+        var assignments = new BsonDocument();
+        var maxima = new BsonDocument();
+        fields.forEach((name, value) ->
+                (SentinelStore.GENERATION_FIELDS.contains(name) ? maxima : assignments).append(name, value));
+        BsonDocument update = new BsonDocument("$inc", increments).append("$set", assignments);
+        return maxima.isEmpty() ? update : update.append("$max", maxima);
     }
 
     boolean replaceSentinel(@Nullable Bytes expected, BsonDocument replacement) {

@@ -24,10 +24,12 @@ final class SourceChecker {
 
     private final Source source;
     private final SourceClients clients;
+    private final ShardRounds rounds;
     private final PinnedSession session;
     private final List<Finding> findings = new ArrayList<>();
 
-    SourceChecker(Source source, SourceClients clients, PinnedSession session) {
+    SourceChecker(Source source, SourceClients clients, ShardRounds rounds, PinnedSession session) {
+        this.rounds = rounds;
         this.source = source;
         this.clients = clients;
         this.session = session;
@@ -42,8 +44,12 @@ final class SourceChecker {
             runCheck("permissions", () -> {
                 List<Catalog.Entry> entries = catalog.listEntries(filter);
                 checkCollections(catalog, entries, filter);
+                boolean isSharded = dialect == SourceDialect.SHARDED_MONGODB;
+                if (isSharded && !checkSourceShards()) {
+                    return;
+                }
                 checkPermissions(entries);
-                var retention = new RetentionChecker(session, dialect);
+                var retention = new RetentionChecker(session, dialect, isSharded ? rounds::runRound : () -> {});
                 findings.addAll(retention.checkRetention(filter, spoolBytes));
                 if (Boolean.getBoolean(ShardId.TEST_PROPERTY)) {
                     findings.add(retention.checkShardCount(
@@ -72,6 +78,8 @@ final class SourceChecker {
     private void checkTopology(SourceDialect dialect) {
         if (dialect == SourceDialect.MONGODB) {
             addSuccess("topology", "The source is a MongoDB replica set.");
+        } else if (dialect == SourceDialect.SHARDED_MONGODB) {
+            addSuccess("topology", "The source is a sharded MongoDB.");
         } else if (clients.getShardCounter().countShards(session).isPresent()) {
             addSuccess("topology", "The source is a DocumentDB cluster with one shard.");
         } else {
@@ -81,6 +89,20 @@ final class SourceChecker {
                     "The source is a DocumentDB cluster that does not report its shard count, and source.assume_single_shard is set.",
                     "never add a shard to the cluster; the service would not detect it."));
         }
+    }
+
+    /** Returns whether the user can run a round. The remaining checks need one. */
+    private boolean checkSourceShards() {
+        int findingCount = findings.size();
+        findings.addAll(new SourcePrivileges(session).checkShardedPrivileges());
+        if (findings.size() == findingCount) {
+            try {
+                rounds.runProbe();
+            } catch (SourceException e) {
+                findings.add(e.toFinding("source-shards"));
+            }
+        }
+        return findings.size() == findingCount;
     }
 
     /** Selects a server as a reader does. */

@@ -24,6 +24,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.ShardedSourceHost;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceMember;
 import io.sentinelsync.source.SourceSettings;
@@ -78,6 +79,8 @@ final class SourceClients implements AutoCloseable {
     private volatile SourceException lookupFailure = DriverErrors.createClosedError(null);
     private volatile boolean closed;
     private volatile @Nullable SourceDialect dialect;
+    private volatile ShardedSourceHost host = ShardedSourceHost.STANDALONE;
+    private volatile Runnable shardProbe = () -> {};
 
     /** The driver needs a DNS lookup to parse a mongodb+srv URI. If that fails, it is retried in the background. */
     SourceClients(SourceSettings settings, @Nullable DnsClient dnsClient) {
@@ -87,7 +90,25 @@ final class SourceClients implements AutoCloseable {
         resolveSettings(dnsClient);
         long intervalMillis = ClientRecovery.CHECK_INTERVAL.toMillis();
         PeriodicTasks.scheduleTask(
-                recoveryExecutor, this::replaceOutdatedClients, intervalMillis, intervalMillis, MILLISECONDS);
+                recoveryExecutor, this::runPeriodicChecks, intervalMillis, intervalMillis, MILLISECONDS);
+    }
+
+    void setHost(ShardedSourceHost newHost) {
+        host = newHost;
+    }
+
+    ShardedSourceHost getHost() {
+        return host;
+    }
+
+    /** {@code probe} runs periodically while the source is sharded, and must not block. */
+    void setShardProbe(Runnable probe) {
+        shardProbe = probe;
+    }
+
+    /** Does not block. */
+    boolean isSharded() {
+        return dialect == SourceDialect.SHARDED_MONGODB;
     }
 
     /** Opens a session that reports its timeouts and slow replies to {@code timeout}. */
@@ -150,7 +171,7 @@ final class SourceClients implements AutoCloseable {
 
     /** Identifies the source again, because it can be sharded or replaced while the service runs. */
     SourceDialect detectDialect(PinnedSession session) {
-        SourceDialect detected = SourceDialect.detectDialect(session, shards);
+        SourceDialect detected = SourceDialect.detectDialect(session, shards, host);
         dialect = detected;
         return detected;
     }
@@ -169,6 +190,12 @@ final class SourceClients implements AutoCloseable {
     /** Returns the read preference of shared cursors. */
     ReadPreference getReadPreference() {
         return requireResolved(driverSettings).getReadPreference();
+    }
+
+    /** Mongos does not leave a lagging secondary, so shared cursors read the source shards' primaries unless the URI chooses other members. */
+    ReadPreference getShardReadPreference() {
+        ReadPreference preference = getReadPreference();
+        return preference.equals(ReadPreference.nearest()) ? ReadPreference.primary() : preference;
     }
 
     ShardCounter getShardCounter() {
@@ -218,6 +245,13 @@ final class SourceClients implements AutoCloseable {
                 .toList();
     }
 
+    private void runPeriodicChecks() {
+        if (isSharded()) {
+            shardProbe.run();
+        }
+        replaceOutdatedClients();
+    }
+
     private void replaceOutdatedClients() {
         List<MongoClient> outdated = recovery.findOutdatedClients(listClients());
         if (outdated.isEmpty()) {
@@ -259,7 +293,8 @@ final class SourceClients implements AutoCloseable {
 
     private PinnedSession openSession(
             MongoClient client, Duration readTimeout, PinningServerSelector.Pin pin, @Nullable TimeoutLevel timeout) {
-        return new PinnedSession(client, readTimeout, settings.database(), pin, timeout, recovery, sockets);
+        return new PinnedSession(
+                client, readTimeout, settings.database(), pin, timeout, recovery, sockets, this::isSharded);
     }
 
     private void resolveSettings(@Nullable DnsClient dnsClient) {

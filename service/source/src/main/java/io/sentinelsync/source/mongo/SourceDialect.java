@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.source.ShardedSourceHost;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import org.bson.BsonDocument;
@@ -15,17 +16,30 @@ enum SourceDialect {
     DOCUMENTDB,
 
     /** A MongoDB replica set. Its updateLookup images are as of the read, so collections need stored post-images. */
-    MONGODB;
+    MONGODB,
+
+    /** A sharded MongoDB, through mongos. Only {@link ShardRounds} order its sentinel after the writes of all source shards. */
+    SHARDED_MONGODB;
 
     static final String UPGRADE_REMEDY = "use MongoDB 6.0 or later, or Azure DocumentDB.";
     private static final int MONGODB_6_WIRE_VERSION = 17;
+    private static final int MONGODB_7_WIRE_VERSION = 21;
+
+    boolean isMongoDb() {
+        return this != DOCUMENTDB;
+    }
 
     /** Identifies the source, and refuses one on which a single sentinel does not order all writes. */
-    static SourceDialect detectDialect(PinnedSession session, ShardCounter shards) {
+    static SourceDialect detectDialect(PinnedSession session, ShardCounter shards, ShardedSourceHost host) {
         SourceDialect dialect = fromHello(
                 session.runCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument("hello", new BsonInt32(1))));
         if (dialect == DOCUMENTDB) {
             shards.checkSingleShard(session);
+        } else if (dialect == SHARDED_MONGODB && !host.isFeatureLevelEnabled()) {
+            throw new SourceException(
+                    SourceError.SOURCE_SHARDED,
+                    "The source is a sharded MongoDB, which needs feature level 6. A node of an earlier release could answer a checkpoint request early.",
+                    "finish the upgrade of all nodes.");
         }
         return dialect;
     }
@@ -37,7 +51,17 @@ enum SourceDialect {
             return DOCUMENTDB;
         }
         if (new BsonString("isdbgrid").equals(hello.get("msg"))) {
-            throw createShardedError();
+            if (!Boolean.getBoolean(ShardedSourceHost.TEST_PROPERTY)) {
+                throw createShardedError();
+            }
+            int routerVersion = hello.getNumber("maxWireVersion").intValue();
+            if (routerVersion < MONGODB_7_WIRE_VERSION) {
+                throw new SourceException(
+                        SourceError.SOURCE_UNSUPPORTED,
+                        "The sharded source has maxWireVersion=%d.".formatted(routerVersion),
+                        "use MongoDB 7.0 or later.");
+            }
+            return SHARDED_MONGODB;
         }
         if (!hello.containsKey("setName")) {
             throw new SourceException(

@@ -1,0 +1,126 @@
+package io.sentinelsync.source.mongo;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.bson.BsonScanner;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.SentinelStore;
+import java.nio.ByteBuffer;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a raw change event on which its position in a sharded source's sequence depends. All are views of {@code raw}.
+ *
+ * @param transactionId a hash of the session and the transaction's number, or {@link #NO_TRANSACTION}
+ * @param collection empty if the event concerns the whole database
+ * @param renamedTo the new name after a rename, and otherwise empty
+ * @param documentKey the shard key before the write and {@code _id}, or null unless the event is a document write
+ */
+record ShardEvent(
+        Bytes raw,
+        Bytes token,
+        Bytes operation,
+        long transactionId,
+        Bytes collection,
+        Bytes renamedTo,
+        @Nullable Bytes documentKey,
+        @Nullable Bytes postImage) {
+    static final long NO_TRANSACTION = 0;
+
+    private static final Bytes INSERT = Bytes.fromUtf8("insert");
+    private static final Bytes DELETE = Bytes.fromUtf8("delete");
+    private static final Bytes SENTINEL_COLLECTION = Bytes.fromUtf8(SentinelStore.COLLECTION);
+
+    /** Also reads the transaction of any other document with the fields {@code lsid} and {@code txnNumber}. */
+    static ShardEvent parse(Bytes raw) {
+        Bytes token = Bytes.EMPTY;
+        Bytes operation = Bytes.EMPTY;
+        Bytes collection = Bytes.EMPTY;
+        Bytes renamedTo = Bytes.EMPTY;
+        Bytes session = null;
+        long transactionNumber = 0;
+        Bytes documentKey = null;
+        Bytes postImage = null;
+        BsonScanner field = RawBson.scanDocument(raw);
+        while (field.nextElement()) {
+            if (field.hasName("_id")) {
+                token = field.getValue();
+            } else if (field.hasName("operationType")) {
+                operation = field.getString();
+            } else if (field.hasName("ns")) {
+                collection = readCollection(field.scanChildren());
+            } else if (field.hasName("to")) {
+                renamedTo = readCollection(field.scanChildren());
+            } else if (field.hasName("documentKey")) {
+                documentKey = field.getValue();
+            } else if (field.hasName("fullDocument") && field.getType() == BsonType.DOCUMENT) {
+                postImage = field.getValue();
+            } else if (field.hasName("lsid")) {
+                session = field.getValue();
+            } else if (field.hasName("txnNumber")) {
+                transactionNumber = field.getInteger();
+            }
+        }
+        long transactionId = session == null ? NO_TRANSACTION : computeTransactionId(session, transactionNumber);
+        return new ShardEvent(raw, token, operation, transactionId, collection, renamedTo, documentKey, postImage);
+    }
+
+    boolean isInsert() {
+        return operation.equals(INSERT);
+    }
+
+    boolean isDelete() {
+        return operation.equals(DELETE);
+    }
+
+    boolean isSentinelWrite() {
+        return documentKey != null
+                && collection.equals(SENTINEL_COLLECTION)
+                && RawBson.scanDocument(documentKey).seekElement("_id").hasString(SentinelStore.DOCUMENT_ID);
+    }
+
+    /** Returns whether the event concerns the whole database or the sentinel's collection, so that no position survives it. */
+    boolean endsCursor() {
+        return documentKey == null
+                && (collection.length() == 0
+                        || collection.equals(SENTINEL_COLLECTION)
+                        || renamedTo.equals(SENTINEL_COLLECTION));
+    }
+
+    /** Requires a document write. */
+    DocumentKey getId() {
+        return CollectionScanner.parseKey(requireNonNull(documentKey));
+    }
+
+    /** Returns the event with another {@code operationType}. */
+    Bytes replaceOperation(String newOperation) {
+        return RawBson.replaceFields(raw, new BsonDocument("operationType", new BsonString(newOperation)));
+    }
+
+    private static Bytes readCollection(BsonScanner namespace) {
+        while (namespace.nextElement()) {
+            if (namespace.hasName("coll")) {
+                return namespace.getString();
+            }
+        }
+        return Bytes.EMPTY;
+    }
+
+    /** The sum makes the result independent of the order of the session's fields. */
+    private static long computeTransactionId(Bytes session, long transactionNumber) {
+        long sessionHash = 0;
+        for (BsonScanner field = RawBson.scanDocument(session); field.nextElement(); ) {
+            sessionHash += field.getValue().computeHash();
+        }
+        byte[] identity = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(sessionHash)
+                .putLong(transactionNumber)
+                .array();
+        return Bytes.wrap(identity).computeHash() | 1;
+    }
+}

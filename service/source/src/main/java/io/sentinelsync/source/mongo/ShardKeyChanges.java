@@ -1,0 +1,183 @@
+package io.sentinelsync.source.mongo;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.bson.BsonScanner;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces a transaction's events of one {@code _id} under several shard keys to one write. MongoDB moves a document to another
+ * source shard with a delete and an insert, and mongos can deliver the insert first. Streams identify a document by {@code _id}
+ * alone, so that delete would remove a live document. Not thread-safe.
+ *
+ * <p>The events of one shard key come from one source shard, so they are in order. The last one tells whether the document
+ * is under that key after the transaction.
+ */
+final class ShardKeyChanges {
+    private record TransactionDocument(long transactionId, Bytes collection, DocumentKey id) {
+        static TransactionDocument from(ShardEvent event) {
+            return new TransactionDocument(
+                    event.transactionId(), Bytes.wrap(event.collection().toArray()), event.getId());
+        }
+    }
+
+    /** The events of a document that its transaction has both inserted and deleted. */
+    private static final class History {
+        /** The fields of the shard key. An event's key omits those that its document lacks. */
+        final Set<String> keyFields = new TreeSet<>();
+
+        /** For each shard key, the index of its last event, or {@link #ABSENT} if that event removed the document from it. */
+        final Map<Map<String, DocumentKey>, Integer> lastIndexes = new HashMap<>();
+
+        boolean lacksPostImage;
+        int eventCount;
+        int nextIndex;
+    }
+
+    private static final int ABSENT = -1;
+
+    /** An estimate for a {@link History} with its keys. */
+    private static final int HISTORY_BYTES = 1024;
+
+    private final Map<TransactionDocument, History> histories = new HashMap<>();
+
+    /**
+     * Reads {@code events}, which hold whole transactions.
+     *
+     * @param deleteHashes the {@link #computeHash} of each delete within a transaction
+     */
+    ShardKeyChanges(EventBuffer.EventQueue events, long[] deleteHashes, long maxBytes) {
+        if (deleteHashes.length == 0) {
+            return;
+        }
+        Arrays.sort(deleteHashes);
+        visitTransactionWrites(events, event -> {
+            if (event.isInsert() && Arrays.binarySearch(deleteHashes, computeHash(event)) >= 0) {
+                histories.putIfAbsent(TransactionDocument.from(event), new History());
+                if (histories.size() > maxBytes / HISTORY_BYTES) {
+                    throw TransactionAssembler.createOverflowError(
+                            "%d changes of a shard key".formatted(maxBytes / HISTORY_BYTES));
+                }
+            }
+        });
+        visitHistories(
+                events,
+                (event, history) ->
+                        history.keyFields.addAll(readDocumentKey(event).keySet()));
+        visitHistories(events, ShardKeyChanges::replayEvent);
+    }
+
+    static long computeHash(ShardEvent event) {
+        return (event.transactionId() * 31 + event.collection().computeHash()) * 31
+                + event.getId().bytes().computeHash();
+    }
+
+    /** Takes the events in their order, and returns what replaces {@code raw}, or null if it is omitted. */
+    @Nullable
+    Bytes rewriteEvent(Bytes raw) {
+        if (histories.isEmpty()) {
+            return raw;
+        }
+        ShardEvent event = ShardEvent.parse(raw);
+        History history = isTransactionWrite(event) ? histories.get(TransactionDocument.from(event)) : null;
+        if (history == null) {
+            return raw;
+        }
+        int index = history.nextIndex++;
+        List<Integer> liveIndexes = history.lastIndexes.values().stream()
+                .filter(last -> last != ABSENT)
+                .toList();
+        // A missing post-image causes a scan of the collection, and so does the repeated insert of a duplicate _id.
+        if (history.lastIndexes.size() == 1 || history.lacksPostImage || liveIndexes.size() > 1) {
+            return raw;
+        }
+        if (liveIndexes.isEmpty()) {
+            // Another write can insert the _id again as soon as one source shard has committed.
+            return index == 0 ? event.replaceOperation("delete") : null;
+        }
+        // A stream would take the insert of a key that it has for a sign of a replaced collection.
+        return index == liveIndexes.get(0) ? event.replaceOperation("replace") : null;
+    }
+
+    private void visitHistories(EventBuffer.EventQueue events, BiConsumer<ShardEvent, History> visitor) {
+        if (!histories.isEmpty()) {
+            visitTransactionWrites(events, event -> {
+                History history = histories.get(TransactionDocument.from(event));
+                if (history != null) {
+                    visitor.accept(event, history);
+                }
+            });
+        }
+    }
+
+    private static void visitTransactionWrites(EventBuffer.EventQueue events, Consumer<ShardEvent> visitor) {
+        events.visitEvents(raw -> {
+            ShardEvent event = ShardEvent.parse(raw);
+            if (isTransactionWrite(event)) {
+                visitor.accept(event);
+            }
+        });
+    }
+
+    private static boolean isTransactionWrite(ShardEvent event) {
+        return event.transactionId() != ShardEvent.NO_TRANSACTION && event.documentKey() != null;
+    }
+
+    /** An update can change the shard key within its source shard, and its event has only the earlier key. */
+    private static void replayEvent(ShardEvent event, History history) {
+        int index = history.eventCount++;
+        Map<String, DocumentKey> key = readDocumentKey(event);
+        history.lastIndexes.put(key, event.isInsert() ? index : ABSENT);
+        if (event.isInsert() || event.isDelete()) {
+            return;
+        }
+        Bytes postImage = event.postImage();
+        if (postImage == null) {
+            history.lacksPostImage = true;
+            return;
+        }
+        Map<String, DocumentKey> newKey = new HashMap<>();
+        for (String path : history.keyFields) {
+            findValue(RawBson.scanDocument(postImage), path).ifPresent(value -> newKey.put(path, value));
+        }
+        history.lastIndexes.put(newKey, index);
+    }
+
+    private static Map<String, DocumentKey> readDocumentKey(ShardEvent event) {
+        Map<String, DocumentKey> key = new HashMap<>();
+        for (BsonScanner field = RawBson.scanDocument(requireNonNull(event.documentKey())); field.nextElement(); ) {
+            key.put(field.getName().toUtf8(), DocumentKey.fromElement(field));
+        }
+        return key;
+    }
+
+    /** {@code path} has dots between the names of nested documents. A shard key cannot pass through an array. */
+    private static Optional<DocumentKey> findValue(BsonScanner field, String path) {
+        int dotIndex = path.indexOf('.');
+        Bytes name = Bytes.fromUtf8(dotIndex < 0 ? path : path.substring(0, dotIndex));
+        while (field.nextElement()) {
+            if (field.getName().equals(name)) {
+                if (dotIndex < 0) {
+                    return Optional.of(DocumentKey.fromElement(field));
+                }
+                return field.getType() == BsonType.DOCUMENT
+                        ? findValue(field.scanChildren(), path.substring(dotIndex + 1))
+                        : Optional.empty();
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,165 @@
+package io.sentinelsync.source.mongo;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.ShardedSourceHost;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import org.bson.BsonDocument;
+
+/**
+ * Reads the change stream of a sharded MongoDB through a {@link TransactionAssembler}, and follows changes of its source shards.
+ * Not thread-safe.
+ *
+ * <p>After {@code removeShard}, MongoDB 7.0 accepts an earlier token and omits that source shard's events. <b>Invariant:</b> a cursor
+ * resumes only if the source shards have not changed since before its token's event. Only a cursor that stays open crosses a change.
+ */
+final class ShardedEventReader implements RawEventReader {
+    /**
+     * Mongos learns that a source shard has nothing before an event only from that source shard's empty reply, which takes this
+     * long. See journal/sharded-mongodb.md.
+     */
+    static final Duration AWAIT_TIME = Duration.ofMillis(5);
+
+    private static final long MAX_MEMORY_BYTES = 8 << 20;
+    private static final long MAX_INDEX_BYTES = 64 << 20;
+
+    /** An open cursor still waits for a removed source shard, which no round reaches and which writes a no-op every 10 to 20 s. */
+    private static final long MAX_REMOVAL_WAIT_NANOS = SECONDS.toNanos(60);
+
+    /** A consumer resumes at the token of its second-to-last sentinel event. */
+    private static final int RESUME_SENTINEL_COUNT = 2;
+
+    private final RawEventReader reader;
+    private final LongSupplier topologyReader;
+    private final ShardedSourceHost host;
+    private final long fetchNanos;
+    private final EventBuffer buffer;
+
+    private TransactionAssembler assembler;
+
+    private long topologyAtOpen;
+
+    /** The topology of the last token that was delivered, and the number of consecutive tokens that had it. */
+    private long deliveredTopology;
+
+    private int deliveredCount;
+    private long advancedAtNanos = System.nanoTime();
+    private boolean hasAdvanced;
+
+    /**
+     * Takes ownership of {@code reader}.
+     *
+     * @param topologyReader reads the current {@link SourceShardList#computeHash}
+     * @param fetchTime how long {@link #readBatch} waits for an event
+     */
+    ShardedEventReader(RawEventReader reader, LongSupplier topologyReader, ShardedSourceHost host, Duration fetchTime) {
+        this.reader = reader;
+
+        this.topologyReader = topologyReader;
+        this.host = host;
+        fetchNanos = fetchTime.toNanos();
+        buffer = new EventBuffer(host.getBufferDirectory(), MAX_MEMORY_BYTES);
+        assembler = new TransactionAssembler(null, buffer, MAX_INDEX_BYTES);
+    }
+
+    /** Reads the source shards afterwards, so that a removal during the {@code aggregate} is noticed. */
+    @Override
+    public void openCursor(String database, BsonDocument aggregate) {
+        BsonDocument command = aggregate.clone();
+        BsonDocument options = command.getArray("pipeline").get(0).asDocument().getDocument("$changeStream");
+        ShardedToken start = options.get("resumeAfter") instanceof BsonDocument token
+                ? ShardedToken.parse(new ResumeToken(RawBson.encodeDocument(token)))
+                : null;
+        if (start != null) {
+            options.put("resumeAfter", RawBson.wrapDocument(start.serverToken()));
+            assembler = new TransactionAssembler(start, buffer, MAX_INDEX_BYTES);
+        }
+        reader.openCursor(database, command);
+        topologyAtOpen = topologyReader.getAsLong();
+        if (start != null && start.topologyHash() != topologyAtOpen) {
+            throw new SourceException(
+                    SourceError.RESUME_TOKEN_EXPIRED,
+                    "A source shard was added or removed after the stream's position. A cursor that resumes there would omit the"
+                            + " writes of a removed one.",
+                    "add and remove source shards while the service runs, and keep a removed one running for a minute.");
+        }
+    }
+
+    @Override
+    public List<Bytes> readBatch(long targetBytes) {
+        checkTopology();
+        long startNanos = System.nanoTime();
+        List<Bytes> events = assembler.takeEvents(targetBytes);
+        hasAdvanced = !events.isEmpty();
+        while (events.isEmpty() && System.nanoTime() - startNanos < fetchNanos) {
+            if (assembler.addEvents(reader.readBatch(targetBytes)) && assembler.needsBump()) {
+                host.requestBump();
+            }
+            hasAdvanced |= reader.hasAdvanced();
+            events = assembler.takeEvents(targetBytes);
+        }
+        if (hasAdvanced) {
+            advancedAtNanos = System.nanoTime();
+        } else {
+            // The caller would close a silent cursor, and the next one could not resume.
+            hasAdvanced = System.nanoTime() - advancedAtNanos < MAX_REMOVAL_WAIT_NANOS
+                    && findTopology().orElse(topologyAtOpen) != topologyAtOpen;
+        }
+        events.forEach(this::recordToken);
+        return events;
+    }
+
+    @Override
+    public boolean hasAdvanced() {
+        return hasAdvanced;
+    }
+
+    @Override
+    public boolean isLagging() {
+        return reader.isLagging();
+    }
+
+    @Override
+    public void close() {
+        try (buffer) {
+            reader.close();
+        }
+    }
+
+    /** Fails once the caller can resume after a change, because the next cursor does not wait for a removed source shard. */
+    private void checkTopology() {
+        if (deliveredCount >= RESUME_SENTINEL_COUNT
+                && deliveredTopology != topologyAtOpen
+                && findTopology().equals(OptionalLong.of(deliveredTopology))) {
+            throw new SourceException(
+                    SourceError.SOURCE_TIMEOUT,
+                    "A source shard was added or removed, so the change cursor is reopened.");
+        }
+    }
+
+    /** A failure of this read is no reason to give up the cursor. */
+    private OptionalLong findTopology() {
+        try {
+            return OptionalLong.of(topologyReader.getAsLong());
+        } catch (SourceException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private void recordToken(Bytes raw) {
+        ShardEvent event = ShardEvent.parse(raw);
+        if (event.isSentinelWrite()) {
+            long topology = ShardedToken.parse(new ResumeToken(event.token())).topologyHash();
+            deliveredCount = topology == deliveredTopology ? Math.min(deliveredCount + 1, RESUME_SENTINEL_COUNT) : 1;
+            deliveredTopology = topology;
+        }
+    }
+}

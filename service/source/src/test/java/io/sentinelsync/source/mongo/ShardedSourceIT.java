@@ -1,0 +1,454 @@
+package io.sentinelsync.source.mongo;
+
+import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
+import static io.sentinelsync.source.mongo.MongoSourceFixture.pollInSameThread;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
+import com.mongodb.MongoCommandException;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoCursor;
+import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
+import io.sentinelsync.source.ChangeCursor;
+import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.DocumentChange;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.Finding;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.MongoServer;
+import io.sentinelsync.source.RawBson;
+import io.sentinelsync.source.ResumeToken;
+import io.sentinelsync.source.Round;
+import io.sentinelsync.source.RoundRequest;
+import io.sentinelsync.source.ShardedMongo;
+import io.sentinelsync.source.ShardedSourceHost;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.SourceSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonTimestamp;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The adapter on one sharded MongoDB, with a new database per test. The sentinel is on shard0, and {@code region: 1} on shard1. */
+class ShardedSourceIT {
+    private static final ShardId STREAM = new ShardId(0xabc);
+    private static final CollectionFilter FILTER = CollectionFilter.of(List.of("orders"), List.of());
+    private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+
+    private static ShardedMongo cluster;
+
+    private final String database = "test" + DATABASE_COUNT.incrementAndGet();
+    private String uri;
+    private MongoSource source;
+    private MongoCollection<BsonDocument> orders;
+    private long lastNonce;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        System.setProperty(ShardedSourceHost.TEST_PROPERTY, "true");
+        cluster = ShardedMongo.start(directory, 1, 2, 1);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        System.clearProperty(ShardedSourceHost.TEST_PROPERTY);
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createDatabase() {
+        cluster.createDatabase(database);
+        orders = cluster.createShardedCollection(database, "orders", "region");
+        uri = cluster.createServiceUser(database);
+        source = MongoSource.connect(new SourceSettings(uri, database, Duration.ofSeconds(20)));
+        source.replaceSentinel(null, MongoSourceFixture.createSentinel(1, 1));
+    }
+
+    @AfterEach
+    void closeSource() {
+        source.close();
+    }
+
+    @Test
+    void ordersBumpAfterWritesThatItsMongosHasNotSeen() {
+        BsonTimestamp startTime = readOperationTime();
+        for (int trial = 0; trial < 10; trial++) {
+            writeAheadOfOtherShards(trial);
+            bumpSentinel();
+        }
+
+        assertThat(readServerOrder(startTime, 20)).isEqualTo("WS".repeat(10));
+    }
+
+    @Test
+    void crossesNewAndRemovedShardOnlyWithOpenCursor() {
+        String namespace = database + ".orders";
+        bumpSentinel();
+        cluster.addShard("shard2");
+        cluster.moveChunk(namespace, "{region: 1}", "shard2");
+        // The service's mongos has not heard of the new source shard yet.
+        BsonTimestamp startTime = readOperationTime();
+        writeAheadOfOtherShards(0);
+        bumpSentinel();
+        assertThat(readServerOrder(startTime, 2)).isEqualTo("WS");
+
+        List<ChangeEvent> events = new ArrayList<>();
+        ResumeToken earlierToken;
+        try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, null)) {
+            earlierToken = listTokens(fetchThroughNewBump(cursor)).get(0);
+            orders.insertMany(IntStream.range(0, 100)
+                    .mapToObj(id -> parseOrder("{_id: 'removed%d', region: 1}", id))
+                    .toList());
+            cluster.moveChunk(namespace, "{region: 1}", "shard1");
+            cluster.removeShard("shard2");
+
+            // A caller closes a cursor that is silent for long, so the wait for the removed source shard counts as an
+            // advance.
+            assertFailsWith(
+                    SourceError.SOURCE_TIMEOUT,
+                    "source shard was added or removed",
+                    () -> pollInSameThread().until(() -> {
+                        bumpSentinel();
+                        events.addAll(cursor.fetchBatch());
+                        assertThat(cursor.hasAdvanced()).isTrue();
+                        return false;
+                    }));
+        }
+        assertThat(events).filteredOn(DocumentChange.class::isInstance).hasSize(100);
+
+        assertFailsWith(
+                SourceError.RESUME_TOKEN_EXPIRED, "removed", () -> source.openCursor(STREAM, FILTER, earlierToken));
+        List<ResumeToken> tokens = listTokens(events);
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, tokens.get(tokens.size() - 2))) {
+            assertThat(fetchThroughNewBump(cursor).get(0)).isEqualTo(Iterables.getLast(events));
+        }
+    }
+
+    /** That is the state of a deposed primary, to which a stale mongos still sends commands. */
+    @Test
+    void writesNoBumpWhileShardCommitsNoMajorityWriteAndNamesIt() {
+        try (MongoSource writer = MongoSource.connect(new SourceSettings(uri, database, Duration.ofSeconds(4)))) {
+            Bytes sentinel = source.readSentinel();
+            setReplicationPaused(true);
+            try {
+                assertFailsWith(
+                        SourceError.SOURCE_SHARD_UNAVAILABLE,
+                        "the source shard shard1 (",
+                        () -> writer.bumpSentinel(1, 1, Long.MAX_VALUE, createFields()));
+                await().atMost(MongoSourceFixture.TIMEOUT)
+                        .untilAsserted(() -> assertThat(writer.findShardOutage()
+                                        .map(Throwable::getMessage)
+                                        .orElse(""))
+                                .contains("shard1"));
+                assertThat(source.readSentinel()).isEqualTo(sentinel);
+            } finally {
+                setReplicationPaused(false);
+            }
+            await().atMost(MongoSourceFixture.TIMEOUT)
+                    .until(() -> writer.findShardOutage().isEmpty());
+        }
+    }
+
+    @Test
+    void deliversChangeOfShardKeyAsOneWriteAlthoughItsInsertComesFirst() {
+        orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+        try (ChangeCursor cursor = openCursorAtSentinel()) {
+            commitShard1Last(
+                    () -> orders.updateOne(parseOrder("{_id: 1, region: 1}"), parseOrder("{$set: {region: 0}}")),
+                    () -> {});
+
+            assertThat(fetchThroughNewBump(cursor))
+                    .filteredOn(DocumentChange.class::isInstance)
+                    .containsExactly(new DocumentChange(
+                            "orders",
+                            DocumentKey.fromBsonValue(new BsonInt32(1)),
+                            RawBson.encodeDocument(parseOrder("{_id: 1, region: 0}"))));
+        }
+    }
+
+    @Test
+    void deliversTransactionBeforeSentinelEventsInsideItAndResumesAtEach() {
+        List<ChangeEvent> events = new ArrayList<>();
+        try (ChangeCursor cursor = openCursorAtSentinel()) {
+            commitShard1Last(
+                    () -> {
+                        try (ClientSession session = cluster.getApplication().startSession()) {
+                            session.withTransaction(() -> orders.insertMany(
+                                    session,
+                                    List.of(parseOrder("{_id: 1, region: 0}"), parseOrder("{_id: 2, region: 1}"))));
+                        }
+                    },
+                    () -> {
+                        // These bumps carry listings of the transaction, which must not release its first event.
+                        for (int count = 0; count < 4; count++) {
+                            bumpSentinel();
+                            events.addAll(cursor.fetchBatch());
+                        }
+                    });
+            events.addAll(fetchThroughNewBump(cursor));
+        }
+        String order = events.stream()
+                .map(event -> event instanceof SentinelChange ? "S" : "W")
+                .collect(Collectors.joining());
+        assertThat(order).matches("S*WWS{5,}");
+
+        for (int index = order.lastIndexOf('W') + 1; index < events.size() - 1; index++) {
+            try (ChangeCursor resumed =
+                    source.openCursor(STREAM, FILTER, ((SentinelChange) events.get(index)).token())) {
+                assertThat(fetchThroughNewBump(resumed))
+                        .startsWith(events.subList(index + 1, events.size()).toArray(ChangeEvent[]::new));
+            }
+        }
+    }
+
+    @Test
+    void readsNoPageThatIsOlderThanItsSentinel() {
+        bumpSentinel();
+        Round round = source.startRound(new RoundRequest(List.of(), List.of())).join();
+        try (MongoSource scanner = MongoSource.connect(new SourceSettings(uri, database, Duration.ofMillis(500)))) {
+            pollInSameThread()
+                    .ignoreExceptionsInstanceOf(SourceException.class)
+                    .until(() ->
+                            readChunk(scanner, KeyRange.ALL, 10).documents().isEmpty());
+            setReplicationPaused(true);
+            try {
+                // The service's mongos orders this write before the bump, although no majority has it yet.
+                cluster.getRouters()
+                        .get(1)
+                        .getCollection(database, "orders")
+                        .withWriteConcern(WriteConcern.W1)
+                        .insertOne(parseOrder("{_id: 1, region: 1}"));
+                assertThat(source.bumpAfterRound(round, 1, 1, Long.MAX_VALUE, createFields(), () -> true))
+                        .isPresent();
+
+                assertFailsWith(SourceError.SOURCE_TIMEOUT, "", () -> readChunk(scanner, KeyRange.ALL, 10));
+            } finally {
+                setReplicationPaused(false);
+            }
+        }
+        assertThat(readChunk(source, KeyRange.ALL, 10).documents()).hasSize(1);
+    }
+
+    @Test
+    void namesIdOnTwoShardsAtEveryPageSize() {
+        orders.insertMany(IntStream.range(0, 6)
+                .mapToObj(id -> parseOrder("{_id: %d, region: %d}", id, id % 2))
+                .toList());
+        for (int pageSize = 1; pageSize <= 7; pageSize++) {
+            assertThat(countScannedDocuments(pageSize)).isEqualTo(6);
+        }
+
+        orders.insertOne(parseOrder("{_id: 3, region: 0}"));
+        for (int pageSize : List.of(1, 2, 4, 10)) {
+            assertFailsWith(
+                    SourceError.COLLECTION_UNSUPPORTED,
+                    "the same {\"_id\": 3} on several source shards",
+                    () -> countScannedDocuments(pageSize));
+        }
+    }
+
+    @Test
+    void namesEachMissingPrivilegeWithCommandsThatGrantIt() {
+        String ordinaryUri = cluster.createUser("ordinary", "{role: 'readWrite', db: '%s'}".formatted(database));
+        try (MongoSource checked =
+                MongoSource.connect(new SourceSettings(ordinaryUri, database, Duration.ofSeconds(20)))) {
+            assertFailsWith(
+                    SourceError.SOURCE_ACCESS_DENIED, "createRole", () -> checked.openCursor(STREAM, FILTER, null));
+            List<Finding> errors = findErrors(checked);
+            assertThat(errors)
+                    .map(error -> error.message().replaceAll(".*the action (\\w+).*", "$1"))
+                    .containsExactly("appendOplogNote", "find", "inprog");
+
+            for (Finding error : errors) {
+                Matcher commands = Pattern.compile("Command\\((\\{.*?})\\)").matcher(error.remedy());
+                while (commands.find()) {
+                    // Another mongos would learn of the change only after 30 s.
+                    cluster.getRouters().get(1).runAdminCommand(commands.group(1));
+                }
+            }
+            assertThat(findErrors(checked)).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesSourceBelowFeatureLevel6() {
+        ShardedSourceHost host = Reflection.newProxy(ShardedSourceHost.class, (proxy, method, arguments) -> false);
+        try (MongoSource refused = MongoSource.connect(new SourceSettings(uri, database, Duration.ofSeconds(20)))) {
+            refused.setHost(host);
+
+            assertFailsWith(
+                    SourceError.SOURCE_SHARDED, "feature level 6", () -> refused.openCursor(STREAM, FILTER, null));
+            assertFailsWith(
+                    SourceError.SOURCE_SHARDED,
+                    "feature level 6",
+                    () -> refused.bumpSentinel(1, 1, Long.MAX_VALUE, createFields()));
+        }
+    }
+
+    private static BsonDocument parseOrder(String format, Object... arguments) {
+        return BsonDocument.parse(String.format(format, arguments));
+    }
+
+    private BsonDocument createFields() {
+        return new BsonDocument("nonce", new BsonInt64(++lastNonce));
+    }
+
+    /** Returns the bump's nonce. */
+    private long bumpSentinel() {
+        // A source shard on a busy machine can refuse the no-op several times in a row.
+        pollInSameThread()
+                .ignoreExceptionsMatching(
+                        failure -> ServiceException.hasCode(failure, SourceError.SOURCE_SHARD_UNAVAILABLE))
+                .until(() -> source.bumpSentinel(1, 1, Long.MAX_VALUE, createFields())
+                        .isPresent());
+        return lastNonce;
+    }
+
+    /** Raises the cluster time of one source shard with many writes, and then makes the write that has the field {@code isChecked}. */
+    private void writeAheadOfOtherShards(int trial) {
+        orders.insertMany(
+                Stream.generate(() -> parseOrder("{region: 1}")).limit(100).toList());
+        orders.updateMany(parseOrder("{region: 1}"), parseOrder("{$set: {trial: %d}}", trial));
+        orders.insertOne(parseOrder("{region: 1, isChecked: true}"));
+    }
+
+    private BsonTimestamp readOperationTime() {
+        return cluster.runAdminCommand("{appendOplogNote: 1, data: {}}").getTimestamp("operationTime");
+    }
+
+    /** Returns W for each checked write and S for each bump, in the order of the driver's own change stream. */
+    private String readServerOrder(BsonTimestamp startTime, int eventCount) {
+        BsonDocument match = BsonDocument.parse("""
+                {$match: {$or: [{'fullDocument.isChecked': true}, {'updateDescription.updatedFields.counter': {$exists: true}}]}}
+                """);
+        var order = new StringBuilder();
+        try (MongoCursor<BsonDocument> events = cluster.getApplication()
+                .getDatabase(database)
+                .watch(List.of(match))
+                .startAtOperationTime(startTime)
+                .maxAwaitTime(10, MILLISECONDS)
+                .withDocumentClass(BsonDocument.class)
+                .cursor()) {
+            pollInSameThread()
+                    .ignoreExceptionsInstanceOf(MongoCommandException.class)
+                    .until(() -> {
+                        BsonDocument event = events.tryNext();
+                        if (event == null) {
+                            readOperationTime();
+                        } else {
+                            order.append(event.containsKey("fullDocument") ? 'W' : 'S');
+                        }
+                        return order.length() == eventCount;
+                    });
+        }
+        return order.toString();
+    }
+
+    private ChangeCursor openCursorAtSentinel() {
+        ChangeCursor cursor = source.openCursor(STREAM, FILTER, null);
+        fetchThroughNewBump(cursor);
+        return cursor;
+    }
+
+    /** Bumps, as the service does for a cursor that waits for a listing, until the first of those bumps or a later one has arrived. */
+    private List<ChangeEvent> fetchThroughNewBump(ChangeCursor cursor) {
+        long nonce = bumpSentinel();
+        List<ChangeEvent> events = new ArrayList<>();
+        pollInSameThread().until(() -> {
+            bumpSentinel();
+            events.addAll(cursor.fetchBatch());
+            return events.stream()
+                    .anyMatch(event -> event instanceof SentinelChange sentinel
+                            && ShardRoundRecord.readNonce(RawBson.wrapDocument(sentinel.document())) >= nonce);
+        });
+        return events;
+    }
+
+    private static List<ResumeToken> listTokens(List<ChangeEvent> events) {
+        return events.stream()
+                .filter(SentinelChange.class::isInstance)
+                .map(event -> ((SentinelChange) event).token())
+                .toList();
+    }
+
+    /** Runs {@code transaction}, which must write {@code _id: 1} on shard0, and runs {@code meanwhile} while only shard0 has committed it. */
+    private void commitShard1Last(Runnable transaction, Runnable meanwhile) {
+        MongoServer primary = cluster.getMembers("shard1").get(0);
+        primary.runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: 'alwaysOn'}");
+        CompletableFuture<?> commit = CompletableFuture.runAsync(transaction, task -> new Thread(task).start());
+        try {
+            pollInSameThread()
+                    .until(() -> commit.isDone() || orders.countDocuments(parseOrder("{_id: 1, region: 0}")) == 1);
+            bumpSentinel();
+            meanwhile.run();
+        } finally {
+            primary.runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: 'off'}");
+        }
+        commit.join();
+    }
+
+    private static void setReplicationPaused(boolean isPaused) {
+        MongoServer secondary = cluster.getMembers("shard1").get(1);
+        long entryCount = secondary
+                .runAdminCommand(
+                        "{configureFailPoint: 'stopReplProducer', mode: '%s'}".formatted(isPaused ? "alwaysOn" : "off"))
+                .getNumber("count")
+                .longValue();
+        if (isPaused) {
+            // The secondary enters the fail point with its next batch.
+            cluster.getMembers("shard1").get(0).runAdminCommand("{appendOplogNote: 1, data: {}, writeConcern: {w: 1}}");
+            secondary.runAdminCommand("{waitForFailPoint: 'stopReplProducer', timesEntered: %d, maxTimeMS: 60000}"
+                    .formatted(entryCount + 1));
+        }
+    }
+
+    private static Chunk readChunk(MongoSource scanner, KeyRange range, int pageSize) {
+        return scanner.readChunk(STREAM.getStreamId(), "orders", range, new BsonDocument(), pageSize);
+    }
+
+    private int countScannedDocuments(int pageSize) {
+        int documentCount = 0;
+        for (KeyRange range = KeyRange.ALL; range != null; ) {
+            Chunk chunk = readChunk(source, range, pageSize);
+            assertThat(chunk.documents()).hasSizeLessThanOrEqualTo(pageSize);
+            documentCount += chunk.documents().size();
+            range = chunk.remainingRange();
+        }
+        return documentCount;
+    }
+
+    private static List<Finding> findErrors(MongoSource checked) {
+        return checked.checkSource(FILTER).stream()
+                .filter(finding -> finding.severity() == Finding.Severity.ERROR)
+                .toList();
+    }
+}
