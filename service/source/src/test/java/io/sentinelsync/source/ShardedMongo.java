@@ -2,6 +2,7 @@ package io.sentinelsync.source;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterators;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 
 /**
  * A sharded MongoDB with access control, for tests: a config server, the source shards {@code shard0} and {@code shard1}, and two
@@ -107,11 +110,17 @@ public final class ShardedMongo implements AutoCloseable {
                 .getDatabase(database)
                 .runCommand(BsonDocument.parse(
                         "{create: '%s', changeStreamPreAndPostImages: {enabled: true}}".formatted(name)));
+        shardCollection(database, name, field);
+        return application.getDatabase(database).getCollection(name, BsonDocument.class);
+    }
+
+    /** Like {@link #createShardedCollection}, for a collection that exists. */
+    public void shardCollection(String database, String name, String field) {
+        application.getDatabase(database).getCollection(name).createIndex(new BsonDocument(field, new BsonInt32(1)));
         String namespace = database + "." + name;
         runAdminCommand("{shardCollection: '%s', key: {'%s': 1}}".formatted(namespace, field));
         runAdminCommand("{split: '%s', middle: {'%s': 1}}".formatted(namespace, field));
         moveChunk(namespace, "{'%s': 1}".formatted(field), "shard1");
-        return application.getDatabase(database).getCollection(name, BsonDocument.class);
     }
 
     public void moveChunk(String namespace, String shardKeyJson, String shard) {
@@ -138,6 +147,14 @@ public final class ShardedMongo implements AutoCloseable {
                 .ignoreExceptionsInstanceOf(MongoException.class)
                 .untilAsserted(() -> member.runAdminCommand("{replSetStepUp: 1}"));
         member.waitUntilHelloHas("isWritablePrimary");
+    }
+
+    /** Like {@link #electMember}, after a crash of the primary: only a member with the latest writes can win. */
+    public void electAnyMember(List<MongoServer> members) {
+        Iterator<MongoServer> candidates = Iterators.cycle(members);
+        await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(MongoException.class)
+                .untilAsserted(() -> candidates.next().runAdminCommand("{replSetStepUp: 1}"));
     }
 
     @Override

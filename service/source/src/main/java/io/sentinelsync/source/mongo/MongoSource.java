@@ -24,7 +24,6 @@ import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.RoundRequest;
-import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.source.ShardedSourceHost;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
@@ -355,8 +354,7 @@ public final class MongoSource implements Source {
         if (isSharded()) {
             return shardRounds
                     .startRound()
-                    .handle((round, failure) ->
-                            round == null ? Round.NONE : new Round(Round.NONE.getResult(), round));
+                    .handle((round, failure) -> round == null ? Round.NONE : new Round(Round.NONE.getResult(), round));
         }
         ServerAddress server = sentinel.getLastServer();
         return server == null || clients.findLastDialect() == SourceDialect.MONGODB

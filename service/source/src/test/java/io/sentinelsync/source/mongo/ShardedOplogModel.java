@@ -42,7 +42,7 @@ final class ShardedOplogModel {
         final Commit commit = new Commit(new HashMap<>());
         final Map<Integer, List<BsonDocument>> eventsByShard = new TreeMap<>();
         final Set<Lock> locks = new HashSet<>();
-final Set<Integer> loggedIds = new HashSet<>();
+        final Set<Integer> loggedIds = new HashSet<>();
         final BsonDocument identity =
                 BsonDocument.parse("{lsid: {id: %d}, txnNumber: %d}".formatted(random.nextInt(3), ++lastNumber));
         long commitTime;
@@ -212,7 +212,7 @@ final Set<Integer> loggedIds = new HashSet<>();
             entries.add(new Entry(time, shard, event, transaction.commit));
             int id = event.getDocument("documentKey").getInt32("_id").getValue();
             writeTimes[id] = Math.max(writeTimes[id], time);
-transaction.loggedIds.add(id);
+            transaction.loggedIds.add(id);
         }
         transaction.locks.removeIf(lock -> lock.shard() == shard);
         if (transaction.eventsByShard.isEmpty()) {
