@@ -3,6 +3,8 @@ package io.sentinelsync.bench.access;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.mongodb.MongoCommandException;
+import com.mongodb.ReadConcern;
 import com.mongodb.ReadPreference;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ChangeStreamIterable;
@@ -34,13 +36,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commit order from a MongoDB change stream that starts after the base data was loaded. Each read inserts a marker
- * and ends at the marker's event, which follows every earlier write.
+ * and ends at the marker's event, which follows every earlier write. On a sharded cluster, that needs a no-op on every source shard
+ * before the marker, and mongos delivers the marker after a second one.
  *
  * <p>The cursor prefers a secondary and requests no post-images, which would double its cost. The event of an update
  * then lacks every field whose value stayed the same, so this class remembers those values.
  */
 public final class MongoCommitLog implements CommitLog {
     private static final String APPLICATION_NAME = "bench-commit-log";
+
+    /** A source shard refuses a no-op unless it gets its lock within 1 ms. */
+    private static final int MAX_NO_OP_ATTEMPT_COUNT = 20;
 
     /** The recorded fields of one collection's documents, by ID, where they differ from the base data. */
     private static final class KnownFields {
@@ -73,7 +79,14 @@ public final class MongoCommitLog implements CommitLog {
         cursor = null;
         try {
             var marker = new BsonDocument("_id", new BsonObjectId());
+            boolean isSharded = MongoLoader.isSharded(client);
+            if (isSharded) {
+                writeNoOps();
+            }
             MongoLoader.getStateCollection(database).insertOne(marker);
+            if (isSharded) {
+                writeNoOps();
+            }
             BsonDocument event;
             do {
                 event = events.next();
@@ -88,6 +101,26 @@ public final class MongoCommitLog implements CommitLog {
             events.close();
             throw e;
         }
+    }
+
+    /** The read makes the config server write one too. */
+    private void writeNoOps() {
+        MongoDatabase admin = client.getDatabase("admin");
+        for (int attempt = 1; ; attempt++) {
+            try {
+                admin.runCommand(BsonDocument.parse("{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority'}}"));
+                break;
+            } catch (MongoCommandException e) {
+                if (!e.getErrorCodeName().equals("LockFailed") || attempt == MAX_NO_OP_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+        client.getDatabase("config")
+                .getCollection("shards")
+                .withReadConcern(ReadConcern.LINEARIZABLE)
+                .find()
+                .first();
     }
 
     private MongoCursor<BsonDocument> openCursor() {

@@ -24,7 +24,7 @@ import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.RawBsonDocument;
 
-/** Loads a workload's base data into a MongoDB replica set. It never drops or overwrites anything. */
+/** Loads a workload's base data into MongoDB. Through mongos, it shards the collections by a hash of {@code _id}. It never drops or overwrites anything. */
 public final class MongoLoader {
     /** The service creates this collection when it starts, which can be before the load. */
     public static final String SENTINEL_COLLECTION = "_sentinel_sync";
@@ -39,7 +39,7 @@ public final class MongoLoader {
     /** Loads an empty database, accepts one that an earlier run loaded with the same data, and refuses any other. */
     public static void loadBaseData(Fleet fleet, String uri, String databaseName) {
         try (MongoClient client = Target.connectToSource(uri)) {
-            loadBaseData(fleet, client.getDatabase(databaseName));
+            loadBaseData(fleet, client, client.getDatabase(databaseName));
         } catch (MongoException e) {
             throw new ServiceException(
                     BenchError.BENCH_SETUP_FAILED,
@@ -48,7 +48,7 @@ public final class MongoLoader {
         }
     }
 
-    private static void loadBaseData(Fleet fleet, MongoDatabase database) {
+    private static void loadBaseData(Fleet fleet, MongoClient client, MongoDatabase database) {
         var fingerprint =
                 new BsonInt64(Json.encode(fleet.getDocuments().getBaseData()).computeHash());
         BsonDocument load = getStateCollection(database).find(LOAD_KEY).first();
@@ -66,11 +66,20 @@ public final class MongoLoader {
         var options = new CreateCollectionOptions()
                 .changeStreamPreAndPostImagesOptions(new ChangeStreamPreAndPostImagesOptions(true));
         fleet.getSourceCollectionNames().forEach(name -> database.createCollection(name, options));
+        boolean isSharded = isSharded(client);
+        if (isSharded) {
+            for (String name : fleet.getSourceCollectionNames()) {
+                client.getDatabase("admin")
+                        .runCommand(new BsonDocument("shardCollection", new BsonString(database.getName() + "." + name))
+                                .append("key", BsonDocument.parse("{_id: 'hashed'}")));
+            }
+        }
         // The load can be larger than the oplog, so a member that lagged behind it could never catch up.
         int memberCount = database.runCommand(BsonDocument.parse("{hello: 1}"), BsonDocument.class)
                 .getArray("hosts", new BsonArray())
                 .size();
-        MongoDatabase allMembers = database.withWriteConcern(new WriteConcern(Math.max(1, memberCount)));
+        MongoDatabase allMembers = database.withWriteConcern(
+                isSharded ? WriteConcern.MAJORITY : new WriteConcern(Math.max(1, memberCount)));
         for (int collection = 0; collection < fleet.getWorkload().collections().size(); collection++) {
             loadCollection(allMembers, fleet.getDocuments().getGenerator(collection));
         }
@@ -79,6 +88,13 @@ public final class MongoLoader {
                         LOAD_KEY,
                         Updates.combine(Updates.set("fingerprint", fingerprint), Updates.currentTimestamp("time")),
                         new UpdateOptions().upsert(true));
+    }
+
+    static boolean isSharded(MongoClient client) {
+        return new BsonString("isdbgrid")
+                .equals(client.getDatabase("admin")
+                        .runCommand(BsonDocument.parse("{hello: 1}"), BsonDocument.class)
+                        .get("msg"));
     }
 
     private static void loadCollection(MongoDatabase database, DocumentGenerator generator) {
