@@ -45,53 +45,53 @@ class RoundSchedulerTest {
     }
 
     @Test
-void holdsBarriersOfShardedSourceForRoundThatStartsAfterThem() {
-bumps.addStamp(BARRIER);
-rounds.markSharded();
-assertThat(rounds.startBump(0)).isNull();
-StartedRound started = rounds.startRound(0);
-bumps.addStamp(new Stamp.Barrier(ORDERS.shardId(), 4));
+    void holdsBarriersOfShardedSourceForRoundThatStartsAfterThem() {
+        bumps.addStamp(BARRIER);
+        rounds.markSharded();
+        assertThat(rounds.startBump(0)).isNull();
+        StartedRound started = rounds.startRound(0);
+        bumps.addStamp(new Stamp.Barrier(ORDERS.shardId(), 4));
 
-rounds.finishRound(started, FIRST_ROUND);
+        rounds.finishRound(started, FIRST_ROUND);
 
-assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), FIRST_ROUND, List.of()));
-}
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), FIRST_ROUND, List.of()));
+    }
 
-@Test
-void followsEachBumpOfShardedSourceWithOneRoundThatAlsoServesWaitingStamps() {
-rounds.markSharded();
-bumps.addStamp(FIRST);
-rounds.finishRound(rounds.startRound(0), FIRST_ROUND);
-Bump first = rounds.startBump(0);
-bumps.addStamp(SECOND);
-bumps.completeBump();
-rounds.completeBump(first);
+    @Test
+    void followsEachBumpOfShardedSourceWithOneRoundThatAlsoServesWaitingStamps() {
+        rounds.markSharded();
+        bumps.addStamp(FIRST);
+        rounds.finishRound(rounds.startRound(0), FIRST_ROUND);
+        Bump first = rounds.startBump(0);
+        bumps.addStamp(SECOND);
+        bumps.completeBump();
+        rounds.completeBump(first);
 
-StartedRound following = rounds.startRound(0);
-assertThat(rounds.startRound(0)).isNull();
-rounds.finishRound(following, SECOND_ROUND);
-Bump second = rounds.startBump(0);
-assertThat(second).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND, List.of()));
-assertThat(rounds.startRound(0)).isNull();
+        StartedRound following = rounds.startRound(0);
+        assertThat(rounds.startRound(0)).isNull();
+        rounds.finishRound(following, SECOND_ROUND);
+        Bump second = rounds.startBump(0);
+        assertThat(second).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND, List.of()));
+        assertThat(rounds.startRound(0)).isNull();
 
-bumps.completeBump();
-rounds.completeBump(second);
-assertThat(rounds.startRound(0)).isNotNull();
-}
+        bumps.completeBump();
+        rounds.completeBump(second);
+        assertThat(rounds.startRound(0)).isNotNull();
+    }
 
-@Test
-void givesBumpOfShardedSourceNoEarlierRoundAfterItsOwnHasFailed() {
-rounds.markSharded();
-bumps.addStamp(FIRST);
-rounds.finishRound(rounds.startRound(0), FIRST_ROUND);
-bumps.addStamp(BARRIER);
+    @Test
+    void givesBumpOfShardedSourceNoEarlierRoundAfterItsOwnHasFailed() {
+        rounds.markSharded();
+        bumps.addStamp(FIRST);
+        rounds.finishRound(rounds.startRound(0), FIRST_ROUND);
+        bumps.addStamp(BARRIER);
 
-rounds.finishRound(rounds.startRound(0), Round.NONE);
+        rounds.finishRound(rounds.startRound(0), Round.NONE);
 
-assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, BARRIER), null, List.of()));
-}
+        assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, BARRIER), null, List.of()));
+    }
 
-@Test
+    @Test
     void keepsRequestThatArrivesDuringRoundOutOfItsBump() {
         StartedRound first = startRoundFor(FIRST);
         StartedRound second = startRoundFor(SECOND);

@@ -48,7 +48,7 @@ final class ShardedOplogModel {
         long commitTime;
     }
 
-    private final class Writer {
+    private static final class Writer {
         long knownTime;
         long lastNonce;
         CommitListing listing;

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.FormatMethod;
 import com.mongodb.MongoCommandException;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
@@ -314,6 +315,7 @@ class ShardedSourceIT {
         }
     }
 
+    @FormatMethod
     private static BsonDocument parseOrder(String format, Object... arguments) {
         return BsonDocument.parse(String.format(format, arguments));
     }

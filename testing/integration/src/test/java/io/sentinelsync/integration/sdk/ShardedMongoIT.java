@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ShardedMongoIT {
     private static final String DATABASE = "app";
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int PART_COUNT = 8;
     private static final String TOTALS = "SELECT count(*) || ' ' || sum(stock_count) FROM parts WHERE name = 'moved'";
     private static final String EXPECTED_TOTALS = PART_COUNT + " 0";
