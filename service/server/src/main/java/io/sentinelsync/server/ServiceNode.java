@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.node.ClusterNode;
+import io.sentinelsync.control.CheckpointRetainer;
 import io.sentinelsync.control.migration.EmptySourceCheck;
 import io.sentinelsync.control.migration.MigrationController;
 import io.sentinelsync.control.migration.RuleSets;
@@ -180,6 +181,8 @@ public final class ServiceNode implements AutoCloseable {
                     config.replicator()));
         }
         addService(new HeadSampler(metadata, source));
+        addService(new CheckpointRetainer(
+                metadata, feeds::readLatestHead, cluster.rpc().getControlLoop()));
         addService(new PartitionController(cluster, events, meters, feeds, config.storage()));
         var buckets = new StorageClient(cluster);
         addService(new MigrationController(

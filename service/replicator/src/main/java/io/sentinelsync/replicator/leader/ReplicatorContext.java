@@ -5,7 +5,6 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.ShardId;
-import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.raft.RaftHost;
@@ -34,9 +33,5 @@ public record ReplicatorContext(
 
     public void recordEvent(ShardId shardId, Reason event) {
         events.recordShardEvent(event.toErrorCode(), shardId, event.message());
-    }
-
-    public void recordEvent(StreamId streamId, Reason event) {
-        events.recordEvent(event.toErrorCode(), streamId, event.message());
     }
 }

@@ -410,8 +410,8 @@ final class LeaderTerm implements AutoCloseable {
                 : "The node %s cannot use the source and has handed the stream to %s. Remedy: check its conditions in `status`, and its network."
                         .formatted(cluster.nodeId(), successor);
         return log.transferLeadership(successor)
-                .thenRun(() ->
-                        context.recordEvent(stream.id(), Reason.of(ReplicatorError.LEADERSHIP_TRANSFERRED, message)));
+                .thenRun(
+                        () -> context.recordEvent(shardId, Reason.of(ReplicatorError.LEADERSHIP_TRANSFERRED, message)));
     }
 
     /** The next period starts a new leader from the applied state. Entries still in flight cannot corrupt it (I3). */
@@ -441,10 +441,9 @@ final class LeaderTerm implements AutoCloseable {
         Reason stall = getHealth().stall();
         if (stall != null && !isStallReported) {
             context.recordEvent(
-                    stream.id(), Reason.of(ReplicatorError.STREAM_STALLED, stall.code() + ": " + stall.message()));
+                    shardId, Reason.of(ReplicatorError.STREAM_STALLED, stall.code() + ": " + stall.message()));
         } else if (stall == null && isStallReported) {
-            context.recordEvent(
-                    stream.id(), Reason.of(ReplicatorError.STREAM_RESUMED, "The stream is no longer stalled."));
+            context.recordEvent(shardId, Reason.of(ReplicatorError.STREAM_RESUMED, "The stream is no longer stalled."));
         }
         isStallReported = stall != null;
     }
