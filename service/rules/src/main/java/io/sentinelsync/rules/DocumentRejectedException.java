@@ -18,7 +18,7 @@ public final class DocumentRejectedException extends ServiceException {
         this.bucket = bucket;
     }
 
-    /** Returns a bucket that the rules selected for the document, or null if the selection itself failed. */
+    /** Returns a bucket that the rules selected for the document, or null if the selection failed before its first bucket. */
     public @Nullable String getBucket() {
         return bucket;
     }

@@ -1,6 +1,7 @@
 package io.sentinelsync.simulation;
 
 import io.sentinelsync.control.migration.Migration;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.ClockCounter;
 import java.time.Duration;
@@ -62,7 +63,7 @@ final class ClusterFaults {
             if (!operator.controlMigration(action, null)) {
                 operator.controlMigration("abort", null);
             }
-            return simulation.streams.size() == 1;
+            return simulation.countStreams() == 1;
         });
     }
 
@@ -88,12 +89,12 @@ final class ClusterFaults {
         if (gateway == null) {
             return;
         }
-        StreamId streamId = loop.drawElement(simulation.streams).id;
+        ShardId shardId = loop.drawElement(simulation.streams).shardId;
         List<Runnable> faults = List.of(
                 () -> cluster.crashGateway(gateway),
                 () -> gateway.process.pauseProcess(loop.drawDuration(2000)),
-                () -> gateway.pauseFeed(streamId, loop.drawDuration(3000)),
-                () -> gateway.pauseFeed(streamId, loop.drawDuration(3000)),
+                () -> gateway.pauseFeed(shardId.getStreamId(), loop.drawDuration(3000)),
+                () -> gateway.pauseFeed(shardId.getStreamId(), loop.drawDuration(3000)),
                 () -> delayMetadata(gateway.metadata),
                 () -> delayMetadata(gateway.metadata),
                 () -> simulation.metadata.removeQuorum(loop.drawDuration(1000)),
@@ -107,7 +108,7 @@ final class ClusterFaults {
     }
 
     private void runCommand() {
-        if (simulation.streams.size() == 1 && loop.drawChance(0.7)) {
+        if (simulation.countStreams() == 1 && loop.drawChance(0.7)) {
             var pace = new Migration.Pace(
                     loop.getRandom().nextInt(3), loop.getRandom().nextInt(3));
             operator.deployRules(loop.drawElement(List.of(ModelDocument.ALL_OWNERS, 3, 5)), loop.drawChance(0.5), pace);

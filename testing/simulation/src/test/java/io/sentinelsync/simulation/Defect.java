@@ -15,6 +15,12 @@ enum Defect {
     HEAD_IS_READ_FROM_FOLLOWER,
     GATEWAY_IGNORES_HOLD,
     RECOVERY_IGNORES_CLOCK,
+    COMMON_CHECKPOINT_IS_MINIMUM,
+    COMMON_CHECKPOINT_IGNORES_NONCE,
+    COMMON_CHECKPOINT_IGNORES_REVISION,
+    FIRST_SHARD_ANSWERS_ALONE,
+    RETAINED_CHECKPOINT_IS_NOT_COMMON,
+    RECOVERY_KEEPS_EARLIER_RECORDS,
     TOKEN_SAVED_BEFORE_EVENTS,
     EVENT_APPLIED_TWICE,
     MISSING_REMOVE,
@@ -38,6 +44,7 @@ enum Defect {
 
     boolean needsRulesChanges() {
         return this == WORKER_KEEPS_FIRST_RULES
+                || this == COMMON_CHECKPOINT_IGNORES_REVISION
                 || this == RULES_CHANGE_HAS_NO_SCOPE
                 || this == RULES_CHANGE_KEEPS_BUCKET_NAMES
                 || this == SPOOL_KEEPS_FIRST_RULES;
@@ -45,12 +52,17 @@ enum Defect {
 
     boolean needsUnreportedChanges() {
         return this == ANSWER_WITHOUT_CATALOG_CHECK
+                || this == FIRST_SHARD_ANSWERS_ALONE
                 || this == CHECK_IGNORES_REFERENCE_KEYS
                 || this == UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS;
     }
 
     boolean needsClients() {
         return this == HEAD_IS_READ_FROM_FOLLOWER;
+    }
+
+    boolean needsShards() {
+        return compareTo(COMMON_CHECKPOINT_IS_MINIMUM) >= 0 && compareTo(RECOVERY_KEEPS_EARLIER_RECORDS) <= 0;
     }
 
     boolean needsSpools() {

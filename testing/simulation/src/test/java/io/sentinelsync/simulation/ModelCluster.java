@@ -3,8 +3,10 @@ package io.sentinelsync.simulation;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelEpoch;
+import io.sentinelsync.stream.feed.InMemoryBucketFeed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,9 +38,9 @@ final class ModelCluster {
     private final EventLoop loop;
 
     /** Includes the deleted streams, which a gateway with a stale copy of the metadata still follows. */
-    private final Map<StreamId, ModelStream> streams = new LinkedHashMap<>();
+    private final Map<StreamId, ModelShardGroup> streams = new LinkedHashMap<>();
 
-    private final Map<StreamId, ModelStorage> storages = new LinkedHashMap<>();
+    private final Map<ShardId, ModelStorage> storages = new LinkedHashMap<>();
     private boolean isRunning = true;
     private boolean hasRestoredLogs;
 
@@ -71,12 +73,21 @@ final class ModelCluster {
                 .orElseThrow();
     }
 
-    ModelStream getStream(StreamId streamId) {
+    ModelShardGroup getGroup(StreamId streamId) {
         return streams.get(streamId);
     }
 
+    /** Returns the first shard of the stream. */
+    ModelStream getStream(StreamId streamId) {
+        return getGroup(streamId).shards.get(0);
+    }
+
     ModelStorage getStorage(StreamId streamId) {
-        return storages.get(streamId);
+        return getStorage(streamId.getOnlyShard());
+    }
+
+    ModelStorage getStorage(ShardId shardId) {
+        return storages.get(shardId);
     }
 
     /** Returns null while no gateway runs. */
@@ -86,10 +97,17 @@ final class ModelCluster {
 
     /** Starts a stream, and returns the record that the caller must commit at once. */
     StreamRecord createStream(int ownerMask) {
-        ModelStream stream = simulation.addStream(ownerMask);
-        attachStream(stream);
-        ModelSupervisor.start(simulation, stream);
-        return new StreamRecord(stream.id, Simulation.RULE_SET, streams.size(), "rules " + streams.size(), false);
+        List<Integer> counts = simulation.shardCounts;
+        int shardCount = counts.size() == 1 ? counts.get(0) : loop.drawElement(counts);
+        ModelShardGroup group = simulation.addShards(ownerMask, ModelSource.ALL_COLLECTIONS, shardCount);
+        streams.put(group.id, group);
+        group.shards.forEach(this::attachStream);
+        group.restoreListener = this::attachStream;
+        if (shardCount == 1) {
+            ModelSupervisor.start(simulation, group.shards.get(0));
+        }
+        return new StreamRecord(group.id, Simulation.RULE_SET, streams.size(), "rules " + streams.size(), false)
+                .withShardCount(shardCount);
     }
 
     /** The next timer starts another gateway. */
@@ -119,8 +137,7 @@ final class ModelCluster {
         Map<ModelStream, Integer> entryCounts = new LinkedHashMap<>();
         MetadataView metadata = simulation.metadata.getLatestView();
         for (StreamRecord record : metadata.list(StreamRecord.TABLE)) {
-            ModelStream stream = getStream(record.id());
-            entryCounts.put(stream, stream.entries.size());
+            getGroup(record.id()).shards.forEach(shard -> entryCounts.put(shard, shard.entries.size()));
         }
         return new Backup(metadata, entryCounts);
     }
@@ -128,17 +145,10 @@ final class ModelCluster {
     /** Stops all nodes, runs {@code whileStopped}, and starts them again with the disks of {@code backup}. */
     void restoreNodes(Backup backup, Runnable whileStopped) {
         stopNodes(whileStopped, () -> {
-            hasRestoredLogs = true;
             simulation.metadata.restoreView(backup.metadata());
             startWriters();
             simulation.streams.clear();
-            backup.entryCounts().forEach((original, entryCount) -> {
-                ModelStream restored = new ModelStream(original);
-                attachStream(restored);
-                simulation.streams.add(restored);
-                restored.restoreLog(original, entryCount);
-                restored.electLeader();
-            });
+            backup.entryCounts().forEach((original, entryCount) -> original.group.restoreShard(original, entryCount));
             isRunning = true;
         });
     }
@@ -173,8 +183,12 @@ final class ModelCluster {
 
     private void attachStream(ModelStream stream) {
         var storage = new ModelStorage();
-        streams.put(stream.id, stream);
-        storages.put(stream.id, storage);
+        ModelStorage replaced = storages.put(stream.shardId, storage);
+        if (replaced != null) {
+            hasRestoredLogs = true;
+            storage.feeds.addAll(replaced.feeds);
+            storage.feeds.forEach(InMemoryBucketFeed::signalEntries);
+        }
         stream.entryListener = storage::appendEntry;
         stream.electionListener = () -> ModelSupervisor.start(simulation, stream);
     }

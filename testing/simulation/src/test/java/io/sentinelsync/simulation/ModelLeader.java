@@ -33,6 +33,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.RoundResult;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
@@ -58,6 +59,8 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
 
     /** The catalog checks that this leader has started itself. */
     int checkCount;
+
+    boolean failsPolls;
 
     private final Simulation simulation;
     private final EventLoop loop;
@@ -87,16 +90,17 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
         rules = stream.revisions.get(Math.max(
                 stream.oldestKnownRevision, stream.getProgress().rules().applied()));
-        router = new CursorRouter(stream.id.getOnlyShard(), rules.id(), rules.collections(), this, process);
+        router = new CursorRouter(stream.shardId, rules.id(), rules.collections(), this, process);
         electedAtSequence = simulation.source.getLastCommit().sequence;
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
-        scans = new ScanClient(rules.id(), stream.id.getOnlyShard(), process);
+        scans = new ScanClient(rules.id(), stream.shardId, process);
         evaluator = rules.createEvaluator(simulation.metadata)
+                .withShard(stream.shardId)
                 .withEpochExtension(
                         (event, latest) -> stream.isRecoveryUnverified ? simulation.adoptLostCounters(event) : latest);
         protocol = new StreamProtocol(
-                stream.id.getOnlyShard(),
+                stream.shardId,
                 Simulation.RULE_SET,
                 simulation.getSettings(),
                 simulation.limits,
@@ -114,6 +118,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     /** Entries that the leader has already sent can still commit. */
     void crashLeader() {
         process.crashProcess();
+        closeCursor();
     }
 
     boolean isCrashed() {
@@ -195,7 +200,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
 
     @Override
     public void requestBarrier(long nonce) {
-        simulation.sendStamp(new Stamp.Barrier(stream.id.getOnlyShard(), nonce));
+        simulation.sendStamp(new Stamp.Barrier(stream.shardId, nonce));
     }
 
     @Override
@@ -208,14 +213,14 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         registeredHashes.add(expectation.getHash());
         roundReports.expectReports();
         lastRegistration = simulation.sendRegistration(
-                new Registration(process.getNodeId(), stream.id.getOnlyShard(), Simulation.RULE_SET, expectation));
+                new Registration(process.getNodeId(), stream.shardId, Simulation.RULE_SET, expectation));
     }
 
     @Override
     public void requestRound(long nonce) {
         // Both messages use one connection.
-        lastRegistration.thenRun(() ->
-                simulation.sendStamp(Stamp.CheckpointRequest.createRoundRequest(stream.id.getOnlyShard(), nonce)));
+        lastRegistration.thenRun(
+                () -> simulation.sendStamp(Stamp.CheckpointRequest.createRoundRequest(stream.shardId, nonce)));
     }
 
     @Override
@@ -233,7 +238,12 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     @Override
     public void pollCollections(long pollId, Set<String> knownNames) {
         callSource(
-                () -> simulation.source.pollCollections(rules.collections(), knownNames),
+                () -> {
+                    if (failsPolls) {
+                        throw new SourceException(SourceError.SOURCE_TIMEOUT, "The poll has timed out.");
+                    }
+                    return simulation.source.pollCollections(rules.collections(), knownNames);
+                },
                 (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
     }
@@ -283,7 +293,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
 
     @Override
     public boolean isRecoveryUnverified() {
-        return stream.isRecoveryUnverified;
+        return stream.isRecoveryUnverified && simulation.defect != Defect.RECOVERY_KEEPS_EARLIER_RECORDS;
     }
 
     @Override
@@ -315,17 +325,21 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         protocol.observeRuleSet(simulation.checkpointLowerBound, 0);
         protocol.observeEpoch(simulation.metadata.getLocalEpoch().epoch());
         for (ModelStream other : simulation.streams) {
-            if (!other.equals(stream) && loop.drawChance(0.1)) {
+            if (!other.id.equals(stream.id) && loop.drawChance(0.1)) {
                 protocol.observeRuleSet(0, other.getProgress().checkpointId());
             }
         }
         ModelRules latest = stream.getLatestRules();
         if (latest.revision() > rules.revision() && loop.drawChance(0.5)) {
-            protocol.requestRulesChange(new RulesChange(
-                    latest.revision(),
-                    latest.revision() + 1,
-                    collection -> rules.differsIn(latest, collection)
-                            && simulation.defect != Defect.RULES_CHANGE_HAS_NO_SCOPE));
+            requestRulesChange(
+                    stream.shardId,
+                    latest.id(),
+                    new RulesChange(
+                            latest.revision(),
+                            latest.revision() + 1,
+                            collection -> rules.differsIn(latest, collection)
+                                    && simulation.defect != Defect.RULES_CHANGE_HAS_NO_SCOPE),
+                    nowNanos);
         }
         protocol.onTimer(nowNanos);
         if (!simulation.spools.isEmpty() && loop.drawChance(0.1)) {

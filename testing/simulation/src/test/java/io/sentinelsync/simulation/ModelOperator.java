@@ -183,7 +183,10 @@ final class ModelOperator {
     }
 
     private boolean isCurrent(StreamRecord record) {
-        ModelStream stream = cluster.getStream(record.id());
+        return cluster.getGroup(record.id()).shards.stream().allMatch(this::isCurrent);
+    }
+
+    private boolean isCurrent(ModelStream stream) {
         return stream.getState().head().state() == StreamState.STREAMING
                 && Duration.ofNanos(stream.getLeader()
                                         .protocol
@@ -194,7 +197,11 @@ final class ModelOperator {
     }
 
     private OptionalLong findFinalCheckpointId(StreamRecord record) {
-        StreamHead head = cluster.getStream(record.id()).getState().head();
-        return head.state() == StreamState.RETIRED ? OptionalLong.of(head.checkpointId()) : OptionalLong.empty();
+        List<StreamHead> heads = cluster.getGroup(record.id()).shards.stream()
+                .map(shard -> shard.getState().head())
+                .toList();
+        return heads.stream().allMatch(head -> head.state() == StreamState.RETIRED)
+                ? heads.stream().mapToLong(StreamHead::checkpointId).max()
+                : OptionalLong.empty();
     }
 }

@@ -3,7 +3,10 @@ package io.sentinelsync.simulation;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.storage.BucketPage;
 import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketSummary;
@@ -16,7 +19,7 @@ import io.sentinelsync.stream.feed.InMemoryBucketFeed;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One stream's committed entries, as its feeds and storage replicas serve them. Storage compacts nothing. */
+/** One stream shard's committed entries, as its feeds and storage replicas serve them. Storage compacts nothing. */
 final class ModelStorage {
     private static final int MAX_PAGE_OPERATION_COUNT = 8;
 
@@ -48,7 +51,8 @@ final class ModelStorage {
                         head.state(),
                         head.rules()),
                 operations,
-                entry.requests()));
+                entry.requests(),
+                entry.checkpoints()));
         feeds.forEach(InMemoryBucketFeed::signalEntries);
     }
 
@@ -73,9 +77,12 @@ final class ModelStorage {
 
     /** A replica may have applied nothing after the log index of {@code point}. */
     private List<Operation> readOperations(ReadPoint point, String bucket, long afterOpId) {
-        long throughOpId = Math.min(
-                point.throughOpId(),
-                entries.get((int) point.logIndexes().get(0)).head().lastOpId());
+        long logIndex = point.getShardPoint(Buckets.getPartition(bucket)).logIndex();
+        if (logIndex >= entries.size()) {
+            throw new ServiceException(RpcError.RPC_TIMEOUT, "The log has lost the entry with index=" + logIndex);
+        }
+        long throughOpId =
+                Math.min(point.throughOpId(), entries.get((int) logIndex).head().lastOpId());
         return operationsByBucket.get(bucket).stream()
                 .filter(operation -> operation.opId() > afterOpId && operation.opId() <= throughOpId)
                 .toList();

@@ -2,10 +2,12 @@ package io.sentinelsync.simulation;
 
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.LocationCache;
 import io.sentinelsync.replicator.log.AppliedState;
+import io.sentinelsync.replicator.log.CheckpointHistory;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
@@ -22,13 +24,16 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * A stream's log and applied index, and its leaders. Unlike Raft, the log has no terms: it takes entries from every leader
+ * The log and applied index of a stream, or of one of its shards, and its leaders. Unlike Raft, the log has no terms: it takes entries from every leader
  * that is still running, so only the predecessor rule (I3) fences them.
  */
 final class ModelStream implements IndexReader {
     final StreamId id;
+    final ShardId shardId;
+    final ModelShardGroup group;
+    final CheckpointHistory checkpoints = new CheckpointHistory(this);
     /** Every revision that was deployed, by its number. */
-    final List<ModelRules> revisions = new ArrayList<>();
+    final List<ModelRules> revisions;
 
     final PromiseChecker checker;
     final List<Reason> events = new ArrayList<>();
@@ -57,32 +62,24 @@ final class ModelStream implements IndexReader {
     private final List<Bytes> encodedEntries = new ArrayList<>();
     private boolean isStopped;
 
-    ModelStream(Simulation simulation, int ownerMask, CollectionFilter collections) {
-        this(simulation, StreamId.generate(simulation.loop.getRandom()), ownerMask, collections);
-    }
-
-    /** Creates an empty stream with the ID and the first rules of {@code original}. */
-    ModelStream(ModelStream original) {
-        this(
-                original.simulation,
-                original.id,
-                original.revisions.get(0).ownerMask(),
-                original.revisions.get(0).collections());
-    }
-
-    private ModelStream(Simulation simulation, StreamId id, int ownerMask, CollectionFilter collections) {
+    ModelStream(Simulation simulation, ModelShardGroup group, ShardId shardId) {
         this.simulation = simulation;
-        this.id = id;
-        locations = new LocationCache(id.value());
+        this.group = group;
+        this.shardId = shardId;
+        id = group.id;
+        revisions = group.revisions;
+        locations = new LocationCache(shardId.value());
         locations.setMaxBytes(512);
-        revisions.add(new ModelRules(id, 0, collections, ownerMask, Map.of()));
-        checker = new PromiseChecker(simulation.source, revisions);
+        checker = new PromiseChecker(simulation.source, revisions, shardId::ownsBucket);
+        if (shardId.getCount() > 1) {
+            electionListener = () -> ModelSupervisor.start(simulation, this);
+        }
     }
 
     /** Returns the revisions that the metadata has. Those before the last checkpoint's are dropped at once. */
     List<ModelRules> listRules() {
-        return revisions.subList(
-                Math.max(oldestKnownRevision, state.head().rules().published()), revisions.size());
+        int published = group.checker == null ? state.head().rules().published() : group.checker.getPublishedRevision();
+        return revisions.subList(Math.max(oldestKnownRevision, published), revisions.size());
     }
 
     ModelRules getLatestRules() {
@@ -166,7 +163,7 @@ final class ModelStream implements IndexReader {
     /** Asks for a checkpoint that covers every write so far, and repeats the request as a gateway does. */
     long requestCheckpoint() {
         long nonce = simulation.loop.getRandom().nextLong();
-        checker.recordRequest(nonce);
+        group.shards.forEach(shard -> shard.checker.recordRequest(nonce));
         sendRequest(new Stamp.CheckpointRequest(Simulation.RULE_SET, 1, nonce));
         return nonce;
     }
@@ -180,6 +177,8 @@ final class ModelStream implements IndexReader {
         }
         entry.indexChanges().forEach(change -> index.compute(change.key(), (key, previous) -> change.value()));
         entry.indexChanges().forEach(locations::applyChange);
+        checkpoints.addEntry(entry);
+        checkpoints.markApplied(next.head().checkpointId());
         boolean dropsRules =
                 !next.head().rules().isChanging() && state.head().rules().isChanging();
         StreamProgress previousProgress = state.progress();
@@ -193,14 +192,26 @@ final class ModelStream implements IndexReader {
         if (next.head().hasIncompleteSnapshot() && !getScanPlan().ranges().isEmpty()) {
             checker.recordPendingScan(next.progress().highestCounter());
         }
-        checker.checkEntry(entry.toFeedEntry(next.head()), next.progress());
+        FeedEntry feedEntry = entry.toFeedEntry(next.head());
+        checker.checkEntry(feedEntry, next.progress());
         ChangeCountChecker.checkEntry(
                 simulation.source,
                 revisions.get(next.progress().rules().applied()).collections(),
                 previousProgress,
                 next.progress());
-        entryListener.accept(entry.toFeedEntry(next.head()));
+        FeedEntry delivered = group.introduceDefect(shardId, feedEntry);
+        if (group.checker == null) {
+            entry.requests().forEach(request -> checker.checkAnswer(request.nonce(), request.checkpointId()));
+        } else if (group.shards.contains(this)) {
+            group.checker.checkEntry(this, delivered);
+        }
+        entryListener.accept(delivered);
         return true;
+    }
+
+    /** Returns whether the whole stream has answered every request, and equals the source. */
+    boolean hasConverged() {
+        return checker.hasConverged() && (group.checker == null || group.checker.hasConverged());
     }
 
     @Override
@@ -223,7 +234,7 @@ final class ModelStream implements IndexReader {
     }
 
     private void sendRequest(Stamp.CheckpointRequest request) {
-        if (!checker.isAnswered(request.nonce())) {
+        if (!group.shards.stream().allMatch(shard -> shard.checker.isAnswered(request.nonce()))) {
             simulation.sendStamp(request);
             simulation.loop.scheduleTask(Duration.ofSeconds(1), () -> sendRequest(request));
         }

@@ -38,7 +38,7 @@ final class ModelSupervisor {
         recovery = new SimulatedRecovery(
                 simulation.metadata.replicatorCopy,
                 sentinel,
-                stream.id.getOnlyShard(),
+                stream.shardId,
                 () -> stream.isRecoveryUnverified,
                 simulation.loop.drawChance(0.5));
     }
@@ -59,6 +59,7 @@ final class ModelSupervisor {
                 .orElse(0L);
         OptionalLong recoveryBound = recovery.findLowerBoundId(protocol.hasObservedOwnBarrier());
         protocol.observeRuleSet(Math.max(lowerBound, recoveryBound.orElse(0)), 0);
+        recovery.coordinateShards(protocol);
         protocol.setCheckpointsPaused(recoveryBound.isEmpty());
         boolean shouldSuspend = sentinel.findRefusal().isPresent()
                 || (sealedRecord == null && PausedStreams.isPaused(metadata, stream.id));

@@ -8,10 +8,12 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.rules.BucketRow;
+import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.simulation.ModelSource.Commit;
 import io.sentinelsync.simulation.UnreportedChanges.DocumentId;
 import io.sentinelsync.simulation.UnreportedChanges.StaleVersion;
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.RowKey;
@@ -45,7 +47,7 @@ final class PromiseChecker {
         }
     }
 
-    private record RowId(String bucket, String collection, String id) {
+    record RowId(String bucket, String collection, String id) {
         static RowId fromOperation(Operation operation) {
             RowKey key = RowKey.decode(operation.rowKey());
             return new RowId(operation.bucket(), key.table(), key.id());
@@ -63,6 +65,7 @@ final class PromiseChecker {
 
     private final ModelSource source;
     private final List<ModelRules> revisions;
+    private final Predicate<String> ownsBucket;
     private final Deque<Operation> unpublishedOperations = new ArrayDeque<>();
     private final Map<RowId, LoggedVersion> loggedVersions = new HashMap<>();
     private final SetMultimap<String, String> loggedCollectionsByBucket = LinkedHashMultimap.create();
@@ -86,7 +89,8 @@ final class PromiseChecker {
     /** The rules that the last checkpoint names. */
     private ModelRules rules;
 
-    PromiseChecker(ModelSource source, List<ModelRules> revisions) {
+    PromiseChecker(ModelSource source, List<ModelRules> revisions, Predicate<String> ownsBucket) {
+        this.ownsBucket = ownsBucket;
         this.revisions = revisions;
         rules = revisions.get(0);
         this.source = source;
@@ -166,7 +170,12 @@ final class PromiseChecker {
         if (next.checkpointId() > head.checkpointId()) {
             checkCondition(!next.hasIncompleteSnapshot(), () -> "I4: %s publishes during a snapshot".formatted(next));
             rules = revisions.get(next.rules().published());
-            checkCheckpoint(next.checkpointId());
+            for (CheckpointRecord record : entry.checkpoints()) {
+                checkRecord(record);
+            }
+            if (!checkpoints.containsKey(next.checkpointId())) {
+                checkCheckpoint(next.checkpointId());
+            }
             checkBucketHistories();
         }
         checkCondition(
@@ -174,7 +183,17 @@ final class PromiseChecker {
                         && rules.revision() >= head.rules().published(),
                 () -> "P4: the rules of %s follow those of %s".formatted(next, head));
         head = next;
-        entry.requests().forEach(request -> checkAnswer(request.nonce(), request.checkpointId()));
+    }
+
+    private void checkRecord(CheckpointRecord record) {
+        checkCheckpoint(record.id());
+        checkCondition(
+                record.revision() == rules.revision()
+                        && checkpoints.get(record.id()).stream()
+                                .anyMatch(write ->
+                                        SentinelDocument.parseId(write.sentinel).nonce() == record.nonce()),
+                () -> "S2: %s names another write of the sentinel, or other rules, than its rows have"
+                        .formatted(record));
     }
 
     void checkAnswer(long nonce, long checkpointId) {
@@ -348,19 +367,31 @@ final class PromiseChecker {
     }
 
     private Map<RowId, String> computeRows(Commit commit) {
+        return computeRows(commit, rules, ownsBucket);
+    }
+
+    static Map<RowId, String> computeRows(Commit commit, ModelRules rules, Predicate<String> ownsBucket) {
         Map<RowId, String> rows = new HashMap<>();
-        commit.collections.forEach((name, stored) ->
-                stored.documents().values().forEach(document -> rows.putAll(computeRows(name, document))));
+        commit.collections.forEach((name, stored) -> stored.documents()
+                .values()
+                .forEach(document -> rows.putAll(computeRows(name, document, rules, ownsBucket))));
         return rows;
     }
 
     private Map<RowId, String> computeRows(String collection, ModelDocument document) {
+        return computeRows(collection, document, rules, ownsBucket);
+    }
+
+    private static Map<RowId, String> computeRows(
+            String collection, ModelDocument document, ModelRules rules, Predicate<String> ownsBucket) {
         Map<RowId, String> rows = new LinkedHashMap<>();
         if (document != null) {
             for (BucketRow row : rules.computeRows(collection, document)) {
-                rows.put(
-                        new RowId(row.bucket(), collection, row.id()),
-                        row.data().toUtf8());
+                if (ownsBucket.test(row.bucket())) {
+                    rows.put(
+                            new RowId(row.bucket(), collection, row.id()),
+                            row.data().toUtf8());
+                }
             }
         }
         return rows;

@@ -83,6 +83,13 @@ final class RandomScenario {
         return loop.drawChance(0.25) ? withUnreportedChanges() : this;
     }
 
+    /** Divides the streams into shards. Now and then one shard's members all restart with an old log. */
+    RandomScenario withShards() {
+        simulation.shardCounts = List.of(2, 4, 4, 8);
+        repeatWhileActive(loop.drawElement(List.of(1000, 5000)), this::injectShardFault);
+        return this;
+    }
+
     Simulation runScenario() {
         try {
             runPhases();
@@ -98,7 +105,7 @@ final class RandomScenario {
         simulation.workerLimits = new WorkerLimits(
                 4000L << random.nextInt(4), 1 + random.nextInt(4), loop.drawElement(List.of(0L, 0L, 10_000L)));
         // A quarter of the clusters reach feature level 6, and with it rounds, only late in the run.
-        simulation.hasFeatureLevel6 = seed % 4 != 0;
+        simulation.hasFeatureLevel6 = seed % 4 != 0 || hasShards();
         loop.scheduleTask(FAULT_PHASE.multipliedBy(3).dividedBy(4), () -> simulation.hasFeatureLevel6 = true);
         // A stream that waits for a reload publishes nothing for seconds, and so exposes no other fault.
         simulation.waitsForReloads = loop.drawChance(0.25);
@@ -132,6 +139,7 @@ final class RandomScenario {
             simulation.awaitConvergenceWithoutRequest();
         }
         if (!hasClients
+                && !hasShards()
                 && seed % (simulation.spools.isEmpty() ? SEEDS_PER_IDLE_RUN : SEEDS_PER_IDLE_RUN_WITH_SPOOLS) == 0) {
             runIdleHours();
         }
@@ -141,6 +149,10 @@ final class RandomScenario {
         if (hasClients) {
             clusterFaults = new ClusterFaults(simulation, !losesHistory);
             clusterFaults.startFaults((action, maxIntervalMillis) -> repeatWhileActive(maxIntervalMillis, action));
+            return;
+        }
+        if (hasShards()) {
+            simulation.addShardedStream(ModelDocument.ALL_OWNERS, loop.drawElement(simulation.shardCounts));
             return;
         }
         simulation.addStream(ModelDocument.ALL_OWNERS);
@@ -325,6 +337,24 @@ final class RandomScenario {
                 () -> simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed"))),
                 leader::requestResnapshot);
         loop.drawElement(faults).run();
+    }
+
+    private boolean hasShards() {
+        return simulation.shardCounts.size() > 1;
+    }
+
+    /** Makes one shard fall behind, skip checkpoints or lose some, while the others continue. */
+    private void injectShardFault() {
+        ModelStream shard = loop.drawElement(simulation.streams);
+        if (shard.isStopped()) {
+            return;
+        }
+        int keptEntryCount = Math.max(0, shard.entries.size() - loop.getRandom().nextInt(30));
+        List<Runnable> faults = List.of(
+                () -> shard.getLeader().pauseLeader(loop.drawDuration(1500)),
+                shard.getLeader()::requestResnapshot,
+                () -> shard.group.restoreShard(shard, keptEntryCount));
+        (losesHistory ? loop.drawElement(faults) : faults.get(0)).run();
     }
 
     private void reinsertSentinel() {

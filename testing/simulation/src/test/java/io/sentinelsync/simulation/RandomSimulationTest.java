@@ -30,6 +30,10 @@ class RandomSimulationTest {
             .put(Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS, "P2: .*")
             .put(Defect.DAMAGE_IS_CONFIRMED_BY_STALE_READ, "P5: .* has no cause")
             .put(Defect.HEAD_IS_READ_FROM_FOLLOWER, "P4: a client receives .*")
+            .put(Defect.COMMON_CHECKPOINT_IS_MINIMUM, "P2: the common checkpointId.*")
+            .put(Defect.COMMON_CHECKPOINT_IGNORES_REVISION, "P2: the common checkpointId.*")
+            .put(Defect.RETAINED_CHECKPOINT_IS_NOT_COMMON, "P5: .* can no longer be read: .*")
+            .put(Defect.RECOVERY_KEEPS_EARLIER_RECORDS, "P4: .* after checkpointId=.*")
             .put(Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*")
             .put(Defect.EVENT_APPLIED_TWICE, "P1: .*")
             .put(Defect.MISSING_REMOVE, "P[12]: .*")
@@ -88,6 +92,28 @@ class RandomSimulationTest {
         runSeeds(Math.max(1, SEED_COUNT / (hasSpools ? 50 : 8)), hasSpools, RandomScenario::withClients);
     }
 
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWithShards(boolean hasSpools) {
+        long seedCount = Math.max(1, SEED_COUNT / (hasSpools ? 100 : 25));
+        runSeeds(seedCount, hasSpools, RandomScenario::withShards);
+    }
+
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWithShardsWhileRulesChangeInPlace(boolean hasSpools) {
+        long seedCount = Math.max(1, SEED_COUNT / (hasSpools ? 100 : 25));
+        runSeeds(seedCount, hasSpools, scenario -> scenario.withShards().withRulesChanges());
+    }
+
+    @Test
+    void keepsPromisesWithShardsWhileCollectionsChangeWithoutEvents() {
+        runSeeds(
+                Math.max(1, SEED_COUNT / 25),
+                false,
+                scenario -> scenario.withShards().withUnreportedChanges());
+    }
+
     private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
@@ -114,6 +140,8 @@ class RandomSimulationTest {
                 "WORKER_REUSES_EARLIER_READ",
                 "GATEWAY_IGNORES_HOLD",
                 "RECOVERY_IGNORES_CLOCK",
+                "COMMON_CHECKPOINT_IGNORES_NONCE",
+                "FIRST_SHARD_ANSWERS_ALONE",
                 "ROUND_IS_NOT_ORDERED",
                 "ROUND_SURVIVES_RECONNECTION",
                 "UNSOUND_EXPECTATION_IS_ACCEPTED"
@@ -175,6 +203,9 @@ class RandomSimulationTest {
     private static Optional<Failure> runSeed(
             long seed, Defect defect, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         var scenario = new RandomScenario(seed, defect, hasSpools);
+        if (defect.needsShards()) {
+            scenario.withShards();
+        }
         return Optional.ofNullable(catchThrowable(variant.apply(scenario)::runScenario))
                 .map(cause -> new Failure(seed, cause));
     }

@@ -1,5 +1,6 @@
 package io.sentinelsync.simulation;
 
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.StreamFilter;
@@ -42,6 +43,8 @@ final class Simulation {
     final UnreportedChanges unreportedChanges;
 
     final List<ModelSentinelWriter> writers = new ArrayList<>();
+
+    /** Has an element for each shard of a stream. */
     final List<ModelStream> streams = new ArrayList<>();
 
     final List<ModelSpool> spools = new ArrayList<>();
@@ -67,6 +70,10 @@ final class Simulation {
     boolean dropsStamps;
     boolean dropsReports;
     RoundReport lastReport;
+
+    /** Each stream that an operator deploys has one of these numbers of shards. */
+    List<Integer> shardCounts = List.of(1);
+
     long checkpointLowerBound;
     Defect defect;
 
@@ -118,7 +125,7 @@ final class Simulation {
         for (ModelStream stream : streams) {
             for (ModelRules rules : stream.listRules()) {
                 ModelRules compiled = defect == Defect.SPOOL_KEEPS_FIRST_RULES ? stream.revisions.get(0) : rules;
-                filters.put(rules.id(), compiled.createFilter(stream.id));
+                filters.put(rules.id(), compiled.createFilter(stream.id, stream.shardId.getCount()));
             }
         }
         return filters;
@@ -129,14 +136,32 @@ final class Simulation {
     }
 
     ModelStream addStream(int ownerMask, CollectionFilter collections) {
+        return addShards(ownerMask, collections, 1).shards.get(0);
+    }
+
+    /** Starts a stream with several shards, whose leaders need its record in the metadata. */
+    ModelShardGroup addShardedStream(int ownerMask, int shardCount) {
+        ModelShardGroup group = addShards(ownerMask, ModelSource.ALL_COLLECTIONS, shardCount);
+        metadata.commitUpdate((latest, changes) -> changes.put(
+                StreamRecord.TABLE.getKey(group.id),
+                new StreamRecord(group.id, RULE_SET, 1, "rules", false).withShardCount(shardCount)));
+        return group;
+    }
+
+    int countStreams() {
+        return (int) streams.stream().map(stream -> stream.id).distinct().count();
+    }
+
+    ModelShardGroup addShards(int ownerMask, CollectionFilter collections, int shardCount) {
         while (workers.size() < 2) {
             workers.add(new ModelWorker(this, new NodeId("worker" + workers.size())));
         }
-        var stream = new ModelStream(this, ownerMask, collections);
-        streams.add(stream);
+        var rules = new ModelRules(StreamId.generate(loop.getRandom()), 0, collections, ownerMask, Map.of());
+        var group = new ModelShardGroup(this, rules, shardCount);
+        streams.addAll(group.shards);
         spools.forEach(ModelSpool::sendMetadata);
-        stream.electLeader();
-        return stream;
+        group.shards.forEach(ModelStream::electLeader);
+        return group;
     }
 
     /** Returns the worker that leaders treat as that of their own node. It crashes independently of them. */
@@ -220,7 +245,7 @@ final class Simulation {
 
     void awaitConvergenceWithoutRequest() {
         long deadlineNanos = loop.getNanos() + TIMEOUT.toNanos();
-        while (!streams.stream().allMatch(stream -> stream.checker.hasConverged())) {
+        while (!streams.stream().allMatch(ModelStream::hasConverged)) {
             if (loop.getNanos() > deadlineNanos) {
                 streams.forEach(stream -> stream.checker.checkFinalRows());
                 throw new PromiseChecker.Violation("Liveness: " + describeStreams());

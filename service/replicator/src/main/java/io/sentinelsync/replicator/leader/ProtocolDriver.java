@@ -2,12 +2,15 @@ package io.sentinelsync.replicator.leader;
 
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.RulesChange;
 import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * and their results back. {@link StreamLeader} and the simulations' leader both run it.
  */
 public abstract class ProtocolDriver implements StreamEffects {
+    private final SpoolCoverageWait coverageWait = new SpoolCoverageWait();
+
     protected abstract StreamProtocol getProtocol();
 
     protected abstract CursorRouter getRouter();
@@ -60,6 +65,13 @@ public abstract class ProtocolDriver implements StreamEffects {
     @Override
     public final void avoidWorker(NodeId worker) {
         getScans().avoidWorker(worker);
+    }
+
+    /** Passes {@code change}, whose rules have {@code rulesId}, to the protocol. Call it periodically while the change is due. */
+    protected final void requestRulesChange(ShardId shardId, StreamId rulesId, RulesChange change, long nowNanos) {
+        if (shardId.getCount() == 1 || coverageWait.admitChange(getRouter(), rulesId, nowNanos)) {
+            getProtocol().requestRulesChange(change);
+        }
     }
 
     /** Tells the spools which position the stream still needs. A retired stream needs none. */

@@ -152,7 +152,8 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     /** Changes the stream's rules in place if {@code stream} has later ones. */
     public void observeRules(StreamRecord stream) {
         source.findRulesChange(stream)
-                .ifPresent(change -> callProtocol((unused, nowNanos) -> protocol.requestRulesChange(change)));
+                .ifPresent(change -> callProtocol((unused, nowNanos) ->
+                        requestRulesChange(shardId, stream.getLatestRules().id(), change, nowNanos)));
     }
 
     /** Makes {@code call} unless the leader has stopped. An exception stops it, because its state is then unknown. */

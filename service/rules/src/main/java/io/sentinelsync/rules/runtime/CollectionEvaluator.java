@@ -55,6 +55,7 @@ public final class CollectionEvaluator {
 
     public List<BucketRow> evaluateDocument(String collection, Bytes bson) {
         BucketSource currentSource = null;
+        String currentBucket = null;
         try {
             var document = new DocumentView(collection, bson, fields, transcoder);
             var encodedRows = new RowEncoder.Row[encoders.size()];
@@ -63,7 +64,8 @@ public final class CollectionEvaluator {
                 currentSource = source.source();
                 List<List<String>> tuples = source.selection().selectTuples(document);
                 for (int i = 0; i < tuples.size(); i++) {
-                    rows.add(createRow(source, tuples.get(i), document, encodedRows));
+                    currentBucket = formatBucketName(source, tuples.get(i));
+                    rows.add(createRow(source, currentBucket, tuples.get(i), document, encodedRows));
                 }
             }
             if (document.hasReadInvalidUtf8()) {
@@ -77,6 +79,7 @@ public final class CollectionEvaluator {
             throw new DocumentRejectedException(
                     "A document of collection '%s' failed%s: %s. It is in no bucket until a write corrects it."
                             .formatted(collection, rule, e.getMessage()),
+                    currentBucket,
                     e);
         }
     }
@@ -122,8 +125,11 @@ public final class CollectionEvaluator {
     }
 
     private BucketRow createRow(
-            CompiledSource compiled, List<String> tuple, DocumentView document, RowEncoder.Row[] encodedRows) {
-        String bucket = formatBucketName(compiled, tuple);
+            CompiledSource compiled,
+            String bucket,
+            List<String> tuple,
+            DocumentView document,
+            RowEncoder.Row[] encodedRows) {
         int encoderIndex = compiled.encoderIndex();
         if (encoderIndex == NO_ENCODER) {
             int keyCount = compiled.source().query().keyCount();

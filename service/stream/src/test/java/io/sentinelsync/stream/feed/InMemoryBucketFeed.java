@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.FeedProtocol.MemberRole;
 import io.sentinelsync.stream.feed.FeedProtocol.Open;
@@ -114,10 +115,10 @@ public final class InMemoryBucketFeed implements BucketFeed {
     }
 
     private List<Runnable> listPossibleSteps() {
-        if (subscription == null) {
+        List<FeedEntry> log = environment.getLog();
+        if (subscription == null || !hasPosition(log, subscription.getPosition())) {
             return List.of(this::openSubscription);
         }
-        List<FeedEntry> log = environment.getLog();
         StreamHead lastHead = Iterables.getLast(log).head();
         List<Runnable> steps = new ArrayList<>();
         if (hasFilterChanged) {
@@ -144,12 +145,21 @@ public final class InMemoryBucketFeed implements BucketFeed {
     private void openSubscription() {
         updates.clear();
         pushes.clear();
+        if (deliveredHead != null && !hasPosition(environment.getLog(), deliveredHead.position())) {
+            deliveredHead = null;
+        }
         subscription = new BucketSubscription(
                 new Open(filter.takeAll(0), SUBSCRIBER, deliveredHead),
                 position -> new MemberRole(true, true),
                 pushes::add,
                 nowNanos);
         subscription.sendFirstMessage(Iterables.getLast(environment.getLog()).head());
+    }
+
+    /** Returns false if the log has lost a suffix that includes {@code position}. A member then sends a gap. */
+    private static boolean hasPosition(List<FeedEntry> log, LogPosition position) {
+        return position.index() < log.size()
+                && log.get((int) position.index()).head().position().equals(position);
     }
 
     private void sendUpdate() {

@@ -1,0 +1,340 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.replicator.log.StoredCheckpoints;
+import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.sentinel.SentinelDocument;
+import io.sentinelsync.sentinel.Stamp;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.CheckpointRecord;
+import io.sentinelsync.stream.StreamState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Faults that affect the shards of one stream differently. {@link CommonHeadChecker} checks every common checkpoint and answer. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("io.sentinelsync.simulation.ScenarioTestBase#listSeeds")
+class ShardScenarioTest {
+    private static final String ORDERS = "orders";
+    private static final String PARTS = "parts";
+    private static final int DOCUMENT_COUNT = 20;
+    private static final int SHARD_COUNT = 4;
+
+    /** Two owners whose buckets are in different shards, neither of which is shard 0. */
+    private static final int FIRST_OWNER = 0;
+
+    private static final int SECOND_OWNER = 1;
+    private static final int BOTH_OWNERS = 1 << FIRST_OWNER | 1 << SECOND_OWNER;
+
+    final Simulation simulation;
+    private final EventLoop loop;
+    private final ModelSource source;
+    private ModelShardGroup group;
+
+    ShardScenarioTest(long seed) {
+        simulation = new Simulation(seed, Defect.NONE);
+        simulation.limits = new ResourceLimits(50_000, 50_000);
+        simulation.waitsForReloads = false;
+        loop = simulation.loop;
+        source = simulation.source;
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            source.putDocument(ORDERS, id, BOTH_OWNERS, false);
+        }
+    }
+
+    @AfterEach
+    void cancelCoroutines() {
+        loop.coroutines.cancelCoroutines();
+    }
+
+    @Test
+    void propagatesWriteOfOneShardWhileOthersAreIdle() {
+        startStream();
+
+        for (int count = 0; count < 5; count++) {
+            source.putDocument(ORDERS, DOCUMENT_COUNT, 1 << FIRST_OWNER, false);
+            simulation.runUntil(getShard(FIRST_OWNER).checker::hasConverged);
+
+            // The sentinel event at which that shard has published must suffice for the others.
+            simulation.dropsStamps = true;
+            simulation.runUntil(group.checker::hasConverged);
+            simulation.dropsStamps = false;
+        }
+    }
+
+    @Test
+    void logsNoRecordAtBumpsOfOtherRuleSets() {
+        startStream();
+        long checkpointId = group.checker.getCheckpointId();
+
+        for (int nonce = 0; nonce < 5; nonce++) {
+            simulation.sendStamp(new Stamp.CheckpointRequest("other", 1, nonce));
+            loop.runFor(Duration.ofMillis(20));
+        }
+
+        for (ModelStream shard : group.shards) {
+            for (CheckpointRecord record : shard.checkpoints.readRecords(Long.MAX_VALUE, 100)) {
+                assertThat(record.id() <= checkpointId || hasBarrier(record)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void servesNoCheckpointThatAnotherShardHasSkipped() {
+        startStream();
+        ModelLeader scanning = getShard(SECOND_OWNER).getLeader();
+        scanning.protocol.setScansPaused(true);
+        scanning.requestResnapshot();
+        runWithWrites(Duration.ofSeconds(1));
+
+        // The first shard stops at a checkpoint that the second has skipped, and the second then passes it.
+        ModelLeader stopped = getShard(FIRST_OWNER).getLeader();
+        stopped.protocol.setCheckpointsPaused(true);
+        stopped.pauseLeader(Duration.ofSeconds(10));
+        scanning.protocol.setScansPaused(false);
+        runWithWrites(Duration.ofSeconds(3));
+
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void servesNoCheckpointThatShardsReachedInDifferentHistories() {
+        startStream();
+        List<ModelStream> others = group.shards.stream()
+                .filter(shard -> !shard.equals(getShard(FIRST_OWNER)))
+                .toList();
+        others.forEach(shard -> shard.getLeader().crashLeader());
+        loop.runFor(Duration.ofMillis(500));
+        ModelSource.Commit backup = source.getLastCommit();
+        runWithWrites(Duration.ofSeconds(2));
+
+        getShard(FIRST_OWNER).getLeader().crashLeader();
+        loop.runFor(Duration.ofMillis(500));
+        simulation.writers.forEach(ModelSentinelWriter::restartWriter);
+        source.restoreBackup(backup);
+        others.forEach(ModelStream::electLeader);
+        runWithWrites(Duration.ofSeconds(2));
+
+        getShard(FIRST_OWNER).electLeader();
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void servesNoCheckpointThatMixesRevisions() {
+        startStream();
+        ModelStream late = getShard(FIRST_OWNER);
+        late.changeRulesAndNames(ModelSource.ALL_COLLECTIONS, Map.of(ORDERS, 0));
+        simulation.runUntil(() -> group.shards.stream()
+                .allMatch(shard -> shard.getLeader().protocol.getReadyRevision() == 1));
+        simulation.runUntil(() -> group.shards.stream()
+                .anyMatch(shard -> shard.getProgress().rules().applied() == 1));
+
+        // This leader then replays, under the first rules, the candidates that the others publish under the second.
+        late.getLeader().crashLeader();
+        runWithWrites(Duration.ofSeconds(2));
+        late.electLeader();
+
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void keepsPublishingWhileOneShardDefersChangeOfRules() {
+        startStream();
+        ModelStream deferring = getShard(FIRST_OWNER);
+        deferring.getLeader().protocol.setScansPaused(true);
+        source.putDocument(PARTS, 0, BOTH_OWNERS, false);
+        simulation.runUntil(() -> !deferring.getScanPlan().ranges().isEmpty());
+
+        deferring.changeRulesAndNames(ModelSource.ALL_COLLECTIONS, Map.of(ORDERS, ModelDocument.ALL_OWNERS));
+        runWithWrites(Duration.ofSeconds(5));
+        long checkpointId = group.checker.getCheckpointId();
+        runWithWrites(Duration.ofSeconds(2));
+
+        assertThat(group.checker.getCheckpointId()).isGreaterThan(checkpointId);
+        assertThat(group.shards).allMatch(shard -> shard.getProgress().rules().applied() == 0);
+        deferring.getLeader().protocol.setScansPaused(false);
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void answersNoRequestBeforeShardWithKeysHasNoticedTruncation() {
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            source.putDocument(PARTS, id, 1 << FIRST_OWNER, false);
+        }
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        startStream();
+
+        simulation.truncateCollection(PARTS);
+        simulation.awaitConvergence();
+
+        assertThat(getShard(FIRST_OWNER).getProgress().resnapshotCount()).isEqualTo(1);
+        assertThat(getShard(SECOND_OWNER).getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void keepsLastCommonCheckpointWhileOneShardScansAndThenPurgesRecords() {
+        startStream();
+        ModelStream scanning = getShard(SECOND_OWNER);
+        scanning.getLeader().protocol.setScansPaused(true);
+        scanning.getLeader().requestResnapshot();
+        runWithWrites(Duration.ofSeconds(10));
+
+        long lastId = scanning.getProgress().checkpointId();
+        assertThat(group.readHead().orElseThrow().checkpointId()).isPositive().isLessThanOrEqualTo(lastId);
+        assertThat(getShard(FIRST_OWNER).getProgress().checkpointId()).isGreaterThan(lastId);
+
+        scanning.getLeader().protocol.setScansPaused(false);
+        simulation.awaitConvergence();
+        long scanEndId = group.checker.getCheckpointId();
+        simulation.runUntil(() -> group.shards.stream()
+                .allMatch(shard -> StoredCheckpoints.readRecords(shard, scanEndId - 1, 0, 1)
+                        .isEmpty()));
+    }
+
+    @Test
+    void servesNoEarlierCheckpointAfterOneShardLosesSuffixWhileAnotherScans() {
+        startStream();
+        int entryCount = getShard(FIRST_OWNER).entries.size();
+        // A retained checkpoint above the remaining records would delete them too.
+        group.raisesRetainedCheckpoint = false;
+        runWithWrites(Duration.ofSeconds(1));
+        ModelStream scanning = getShard(SECOND_OWNER);
+        scanning.getLeader().protocol.setScansPaused(true);
+        scanning.getLeader().requestResnapshot();
+        simulation.runUntil(() -> scanning.getProgress().state() == StreamState.RESNAPSHOTTING);
+
+        group.restoreShard(getShard(FIRST_OWNER), entryCount);
+        simulation.runUntil(() -> !getShard(FIRST_OWNER).isRecoveryUnverified);
+        runWithWrites(Duration.ofSeconds(1));
+
+        assertThat(group.findHead()).isEmpty();
+        scanning.getLeader().protocol.setScansPaused(false);
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void removesRowsOfDocumentsThatMoveToAnotherShardDuringScan() {
+        simulation.chunkDelay = Duration.ofMillis(200);
+        startStream();
+        getShard(FIRST_OWNER).getLeader().requestResnapshot();
+
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            loop.runFor(Duration.ofMillis(50));
+            source.putDocument(ORDERS, id, 1 << SECOND_OWNER, false);
+        }
+
+        simulation.awaitConvergence();
+    }
+
+    @Test
+    void resumesBetweenSentinelEventsWithSpoolsAndOwnCursorsInTurn() {
+        simulation.startSpools();
+        // Each document then fills an entry, so a position names the documents since the last sentinel event.
+        simulation.limits = new ResourceLimits(100, 50_000);
+        startStream();
+
+        for (boolean usesSpools : List.of(false, true, false, true)) {
+            simulation.dropsStamps = true;
+            loop.runFor(Duration.ofMillis(100));
+            for (int id = 0; id < DOCUMENT_COUNT; id++) {
+                source.putDocument(ORDERS, id, loop.getRandom().nextInt(ModelDocument.ALL_OWNERS + 1), id == 3);
+            }
+            loop.runFor(Duration.ofMillis(500));
+            simulation.spools.forEach(usesSpools ? ModelSpool::startSpool : ModelSpool::crashSpool);
+            simulation.dropsStamps = false;
+            simulation.runUntil(() ->
+                    group.shards.stream().allMatch(shard -> shard.getLeader().usesSpools() == usesSpools));
+            simulation.awaitConvergence();
+        }
+
+        assertThat(group.shards).allMatch(shard -> shard.getProgress().resnapshotCount() == 0);
+    }
+
+    @Test
+    void opensNoSourceCursorForCollectionThatRulesAdd() {
+        simulation.startSpools();
+        startStream();
+        ModelStream first = group.shards.get(0);
+        first.changeRulesAndNames(CollectionFilter.of(List.of(ORDERS), List.of()), Map.of());
+        simulation.awaitConvergence();
+        simulation.spools.forEach(spool -> {
+            spool.crashSpool();
+            spool.disk.eraseFiles();
+            spool.startSpool();
+        });
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(5));
+        int cursorCount = countDirectCursors();
+
+        simulation.spools.forEach(spool -> spool.ignoresMetadata = true);
+        first.changeRulesAndNames(ModelSource.ALL_COLLECTIONS, Map.of());
+        runWithWrites(Duration.ofSeconds(2));
+        simulation.spools.forEach(spool -> {
+            spool.ignoresMetadata = false;
+            spool.sendMetadata();
+        });
+        simulation.awaitConvergence();
+
+        assertThat(countDirectCursors()).isEqualTo(cursorCount);
+    }
+
+    /** Only the first shard has data, and it has published that before the second can create checkpoints again. */
+    @Test
+    void requestsBarrierAfterSkippingCandidate() {
+        startStream();
+        ModelLeader stalled = getShard(SECOND_OWNER).getLeader();
+        stalled.failsPolls = true;
+        simulation.runUntil(() -> stalled.protocol.getHealth(loop.getNanos()).stall() != null);
+        source.putDocument(ORDERS, DOCUMENT_COUNT, 1 << FIRST_OWNER, false);
+        simulation.runUntil(getShard(FIRST_OWNER).checker::hasConverged);
+        assertThat(group.checker.hasConverged()).isFalse();
+
+        stalled.failsPolls = false;
+        simulation.runUntil(() -> stalled.protocol.getHealth(loop.getNanos()).stall() == null);
+        loop.runFor(Duration.ofSeconds(1));
+
+        assertThat(group.checker.hasConverged()).isTrue();
+    }
+
+    private void startStream() {
+        group = simulation.addShardedStream(BOTH_OWNERS, SHARD_COUNT);
+        assertThat(List.of(group.shards.get(0), getShard(FIRST_OWNER), getShard(SECOND_OWNER)))
+                .doesNotHaveDuplicates();
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(2));
+    }
+
+    private ModelStream getShard(int owner) {
+        return group.shards.stream()
+                .filter(shard -> shard.shardId.ownsBucket(ModelBucketNames.INITIAL.get(owner)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private boolean hasBarrier(CheckpointRecord record) {
+        var sentinel = (SentinelDocument) SentinelDocument.parse(
+                source.findSentinelWrites(record.id() >> 16).get(0).sentinel);
+        return !sentinel.barriers().isEmpty();
+    }
+
+    private int countDirectCursors() {
+        return group.shards.stream().mapToInt(shard -> shard.directCursorCount).sum();
+    }
+
+    private void runWithWrites(Duration duration) {
+        for (long endNanos = loop.getNanos() + duration.toNanos(); loop.getNanos() < endNanos; ) {
+            source.putDocument(ORDERS, loop.getRandom().nextInt(DOCUMENT_COUNT), BOTH_OWNERS, false);
+            loop.runFor(Duration.ofMillis(40));
+        }
+    }
+}
