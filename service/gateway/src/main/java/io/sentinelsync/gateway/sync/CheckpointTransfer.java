@@ -45,7 +45,7 @@ final class CheckpointTransfer {
         UNCHANGED,
         /** A bucket's subscription is not loaded, and nothing was sent. Advance again when it is. */
         NEEDS_BUCKETS,
-        /** The client may have seen a later checkpoint (I7), and nothing was sent. */
+        /** The client may have seen a later checkpoint (I7), or the feed has had a gap, and nothing was sent. */
         NEEDS_LATER_CHECKPOINT,
         /** The resolution is large and waits for its turn, and nothing was sent. */
         THROTTLED,
@@ -61,6 +61,8 @@ final class CheckpointTransfer {
     private final BucketSelection selection;
     private final StreamView view;
     private final ReadPoint point;
+    private final long gapCount;
+
     /** The rules of the checkpoint at {@code point}. The view can move to later ones during a read. */
     private final BucketResolver resolver;
 
@@ -90,6 +92,7 @@ final class CheckpointTransfer {
         this.selection = selection;
         this.view = view;
         this.point = view.getCheckpointPoint();
+        this.gapCount = view.getGapCount();
         this.resolver = view.getResolver();
     }
 
@@ -111,6 +114,11 @@ final class CheckpointTransfer {
     private Result runStep() {
         if (pendingCursors != null) {
             return sendData(pendingCursors);
+        }
+        if (view.getGapCount() != gapCount) {
+            // The view has reloaded buckets, possibly from a log that has lost this checkpoint and reused its operation
+            // IDs.
+            return Result.NEEDS_LATER_CHECKPOINT;
         }
         if (!isStarted && selection.isLoadingManyLookups(view)) {
             return Result.NEEDS_BUCKETS;

@@ -83,6 +83,7 @@ final class StreamView implements StreamFeedListener {
 
     private @Nullable StreamRecord streamRecord;
     private long lastRequestCheckpointId;
+    private long gapCount;
     private boolean hasHead;
     private boolean isClosed;
     private boolean isSendScheduled;
@@ -155,6 +156,11 @@ final class StreamView implements StreamFeedListener {
     /** Returns the checkpoint ID of the last request that the feed has delivered, or 0. */
     long getLastRequestCheckpointId() {
         return lastRequestCheckpointId;
+    }
+
+    /** Returns how often a shard's buckets were reloaded. */
+    long getGapCount() {
+        return gapCount;
     }
 
     int getBucketCount() {
@@ -263,6 +269,7 @@ final class StreamView implements StreamFeedListener {
         }
         shardHeads[shardIndex] = shardHead;
         isSuspended = true;
+        gapCount++;
         Predicate<BucketState> isInShard = bucket -> getShardId(shardIndex).ownsBucket(bucket.getName());
         retention.discardBuckets(isInShard);
         unpublishedBuckets.keySet().removeIf(isInShard);

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test affects each of four shards in turn, so it covers the shards with and without the client's buckets. */
+/** A parameterized test affects each of four shards in turn, so it covers the shards with and without the client's buckets. */
 class ShardedStreamTest {
     private final Simulation simulation = new Simulation(1);
     private final List<ModelStream> shards = simulation.cluster.replaceStream(4).getShards();
@@ -92,6 +93,19 @@ class ShardedStreamTest {
         simulation.publishCheckpoint();
         simulation.deliverMessages();
         assertThat(ana.client.getRows()).containsOnlyKeys("jobs/job");
+    }
+
+    @Test
+    void admitsClientOfStreamThatGatewaysMetadataLacks() {
+        simulation.cluster.dropMetadataListeners();
+        writeTransaction("first");
+        ModelStream successor = simulation.cluster.replaceStream(2);
+
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getStreamId()).isEqualTo(successor.getId());
+        assertThat(ana.client.getRows()).isEqualTo(createRows("first"));
     }
 
     /** Writes to three buckets, and to the lookup that selects one of them. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.stream.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +95,27 @@ class StreamViewTest {
         assertThat(retained.get(1).data())
                 .as("a repeated row")
                 .isSameAs(retained.get(0).data());
+    }
+
+    /** The reloaded buckets can be from a log that has lost the earlier checkpoint. */
+    @Test
+    void announcesNoCheckpointFromBeforeGap() {
+        simulation.source.writeDocument("jobs", "job", "ana", "first");
+        simulation.publishCheckpoint();
+        CompletableFuture<Void> storageReplies = simulation.cluster.holdStorageReplies();
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.firstStream.startResnapshot();
+        simulation.deliverMessages();
+        // With an unchanged lookup, the session would move to the new checkpoint in any case.
+        simulation.source.writeDocument("memberships", "membership", "ana", "crew");
+        simulation.firstStream.finishResnapshot();
+        long checkpointId = simulation.publishCheckpoint();
+
+        storageReplies.complete(null);
+        simulation.deliverMessages();
+
+        assertThat(ana.receivedWrites.stream().flatMap(List::stream).filter(SyncLine.Complete.class::isInstance))
+                .containsExactly(new SyncLine.Complete(checkpointId));
     }
 
     private List<BucketState> acquireBucketsInBackground(int bucketCount, int stepsPerBucket) {
