@@ -40,11 +40,6 @@ public record ReadPoint(StreamId streamId, ImmutableLongArray logIndexes, long t
         return new ReadPoint(shardId.getStreamId(), ImmutableLongArray.copyOf(indexes), throughOpId);
     }
 
-    /** Returns shard 0. */
-    public ShardId shardId() {
-        return ShardId.of(streamId, 0, logIndexes.length());
-    }
-
     /** Returns the point of the shard that holds {@code partition}. */
     public ShardReadPoint getShardPoint(int partition) {
         int shardIndex = Buckets.getShardIndex(partition, logIndexes.length());

@@ -93,8 +93,8 @@ final class ClusterFaults {
         List<Runnable> faults = List.of(
                 () -> cluster.crashGateway(gateway),
                 () -> gateway.process.pauseProcess(loop.drawDuration(2000)),
-                () -> gateway.pauseFeed(shardId.getStreamId(), loop.drawDuration(3000)),
-                () -> gateway.pauseFeed(shardId.getStreamId(), loop.drawDuration(3000)),
+                () -> gateway.pauseFeed(shardId, loop.drawDuration(3000)),
+                () -> gateway.pauseFeed(shardId, loop.drawDuration(3000)),
                 () -> delayMetadata(gateway.metadata),
                 () -> delayMetadata(gateway.metadata),
                 () -> simulation.metadata.removeQuorum(loop.drawDuration(1000)),

@@ -82,10 +82,6 @@ final class ModelCluster {
         return getGroup(streamId).shards.get(0);
     }
 
-    ModelStorage getStorage(StreamId streamId) {
-        return getStorage(streamId.getOnlyShard());
-    }
-
     ModelStorage getStorage(ShardId shardId) {
         return storages.get(shardId);
     }

@@ -3,6 +3,7 @@ package io.sentinelsync.simulation;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
@@ -19,6 +20,8 @@ import io.sentinelsync.storage.BucketRange;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
+import io.sentinelsync.stream.CheckpointPage;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
@@ -26,6 +29,7 @@ import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.compression.RowDecompressor;
 import io.sentinelsync.stream.feed.BucketFeed;
 import io.sentinelsync.stream.feed.BucketListener;
+import io.sentinelsync.stream.feed.CommonCheckpoint;
 import io.sentinelsync.stream.feed.Feeds;
 import io.sentinelsync.stream.feed.InMemoryBucketFeed;
 import io.sentinelsync.stream.feed.PartitionFeed;
@@ -52,7 +56,7 @@ final class ModelGateway implements Feeds, BucketReader {
     private final EventLoop loop;
     private final Metadata.Subscription subscription;
     private final BucketBudget bucketBudget = new BucketBudget(GatewayLimits.createDefault());
-    private final Map<StreamId, Long> feedResumeNanos = new HashMap<>();
+    private final Map<ShardId, Long> feedResumeNanos = new HashMap<>();
 
     /** The metadata of {@code node} must have the rule set. */
     ModelGateway(ModelCluster cluster, ModelSentinelWriter node) {
@@ -94,40 +98,40 @@ final class ModelGateway implements Feeds, BucketReader {
         subscription.close();
     }
 
-    void pauseFeed(StreamId streamId, Duration duration) {
-        feedResumeNanos.put(streamId, loop.getNanos() + duration.toNanos());
+    void pauseFeed(ShardId shardId, Duration duration) {
+        feedResumeNanos.put(shardId, loop.getNanos() + duration.toNanos());
     }
 
     @Override
     public CompletableFuture<StreamHead> readLatestHead(ShardId shardId) {
-        StreamId streamId = shardId.getStreamId();
-        return callNode(() -> {
-            ModelStream stream = cluster.getStream(streamId);
-            ModelStorage storage = cluster.getStorage(streamId);
-            StreamHead head = simulation.defect == Defect.HEAD_IS_READ_FROM_FOLLOWER
-                    ? loop.drawElement(storage.entries).head()
-                    : storage.getHead();
-            checkAvailable(!stream.isStopped()
-                    && !stream.getLeader().isCrashed()
-                    && (!stream.isRecoveryUnverified || head.state() == StreamState.RETIRED));
-            return head;
-        });
+        return callNode(() -> readHead(shardId));
+    }
+
+    @Override
+    public CompletableFuture<CommonHead> readLatestHead(StreamId streamId, int shardCount) {
+        return shardCount == 1
+                ? Feeds.super.readLatestHead(streamId, shardCount)
+                : CommonCheckpoint.readHead(
+                        streamId,
+                        shardCount,
+                        (shardId, maxId) -> callNode(() -> new CheckpointPage(
+                                readHead(shardId),
+                                cluster.getGroup(streamId)
+                                        .readPage(shardId, maxId)
+                                        .records())));
     }
 
     @Override
     public BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
-        StreamId streamId = shardId.getStreamId();
-        ModelStorage storage = cluster.getStorage(streamId);
         var environment = new InMemoryBucketFeed.Environment() {
             @Override
             public List<FeedEntry> getLog() {
-                return storage.entries;
+                return cluster.getStorage(shardId).entries;
             }
 
             @Override
             public void scheduleStep(Runnable step) {
-                long pauseNanos =
-                        Math.max(0, feedResumeNanos.getOrDefault(streamId, loop.getNanos()) - loop.getNanos());
+                long pauseNanos = Math.max(0, feedResumeNanos.getOrDefault(shardId, loop.getNanos()) - loop.getNanos());
                 loop.scheduleTask(loop.drawDuration(2).plusNanos(pauseNanos), () -> executor.execute(step));
             }
 
@@ -143,7 +147,7 @@ final class ModelGateway implements Feeds, BucketReader {
         };
         var feed = new InMemoryBucketFeed(
                 shardId, environment, new Random(loop.getRandom().nextLong()), listener);
-        storage.feeds.add(feed);
+        cluster.getStorage(shardId).feeds.add(feed);
         feed.signalEntries();
         return feed;
     }
@@ -151,14 +155,14 @@ final class ModelGateway implements Feeds, BucketReader {
     @Override
     public CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
         return callNode(() -> buckets.stream()
-                .map(bucket -> cluster.getStorage(point.shardId().getStreamId()).readSummary(point, bucket))
+                .map(bucket -> getStorage(point, bucket).readSummary(point, bucket))
                 .toList());
     }
 
     @Override
     public CompletableFuture<List<BucketPage>> readPages(ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         return callNode(() -> ranges.stream()
-                .map(range -> cluster.getStorage(point.shardId().getStreamId()).readPage(point, range))
+                .map(range -> getStorage(point, range.bucket()).readPage(point, range))
                 .toList());
     }
 
@@ -171,6 +175,23 @@ final class ModelGateway implements Feeds, BucketReader {
     @Override
     public void reportProgress(ShardId shardId, StorageProgress progress) {
         throw new UnsupportedOperationException("Only storage nodes report progress.");
+    }
+
+    private StreamHead readHead(ShardId shardId) {
+        ModelStream stream = cluster.getGroup(shardId.getStreamId()).shards.get(shardId.getIndex());
+        ModelStorage storage = cluster.getStorage(shardId);
+        StreamHead head = simulation.defect == Defect.HEAD_IS_READ_FROM_FOLLOWER
+                ? loop.drawElement(storage.entries).head()
+                : storage.getHead();
+        checkAvailable(!stream.isStopped()
+                && !stream.getLeader().isCrashed()
+                && (!stream.isRecoveryUnverified || head.state() == StreamState.RETIRED));
+        return head;
+    }
+
+    private ModelStorage getStorage(ReadPoint point, String bucket) {
+        return cluster.getStorage(
+                point.getShardPoint(Buckets.getPartition(bucket)).shardId());
     }
 
     private CompletableFuture<MetadataView> readMetadata() {

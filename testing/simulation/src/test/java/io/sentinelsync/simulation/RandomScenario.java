@@ -147,6 +147,10 @@ final class RandomScenario {
 
     private void startStreams() {
         if (hasClients) {
+            if (hasShards()) {
+                // A migration then also changes between one shard and several.
+                simulation.shardCounts = List.of(1, 2, 4, 4);
+            }
             clusterFaults = new ClusterFaults(simulation, !losesHistory);
             clusterFaults.startFaults((action, maxIntervalMillis) -> repeatWhileActive(maxIntervalMillis, action));
             return;
@@ -346,7 +350,7 @@ final class RandomScenario {
     /** Makes one shard fall behind, skip checkpoints or lose some, while the others continue. */
     private void injectShardFault() {
         ModelStream shard = loop.drawElement(simulation.streams);
-        if (shard.isStopped()) {
+        if (shard.isStopped() || shard.shardId.getCount() == 1) {
             return;
         }
         int keptEntryCount = Math.max(0, shard.entries.size() - loop.getRandom().nextInt(30));

@@ -114,6 +114,13 @@ class RandomSimulationTest {
                 scenario -> scenario.withShards().withUnreportedChanges());
     }
 
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesToClientsWithShards(boolean hasSpools) {
+        long seedCount = Math.max(1, SEED_COUNT / (hasSpools ? 200 : 40));
+        runSeeds(seedCount, hasSpools, scenario -> scenario.withShards().withClients());
+    }
+
     private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
                 .parallel()
