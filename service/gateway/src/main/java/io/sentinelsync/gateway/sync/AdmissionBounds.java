@@ -49,32 +49,24 @@ final class AdmissionBounds {
         this.requests = requests;
     }
 
-    /** Thread-safe. {@code routing} must have been read after the connect. */
-    CompletableFuture<Bound> readBound(RuleSetRecord routing, long userKey) {
+    /** Thread-safe. {@code routing} is from {@code metadata}, which must have been read after the connect. */
+    CompletableFuture<Bound> readBound(MetadataView metadata, RuleSetRecord routing, long userKey) {
         Map<StreamId, CommonHead> heads = new ConcurrentHashMap<>(2);
         CompletableFuture<Long> highestId = CompletableFuture.completedFuture(routing.checkpointLowerBound());
         for (StreamId streamId : routing.getPossibleStreams(userKey)) {
-            CompletableFuture<Long> read = readLatestHead(streamId).thenCompose(head -> {
-                heads.put(streamId, head);
-                return readStreamBound(routing.name(), head);
-            });
+            CompletableFuture<Long> read = environment
+                    .feeds()
+                    .readLatestHead(
+                            streamId,
+                            StreamRecord.listShards(metadata, streamId).size())
+                    .thenCompose(head -> {
+                        heads.put(streamId, head);
+                        return readStreamBound(routing.name(), head);
+                    });
             boolean isRouted = streamId.equals(routing.getRoutedStream(userKey));
             highestId = highestId.thenCombine(isRouted ? read : addFallback(userKey, streamId, read), Math::max);
         }
         return highestId.thenApply(checkpointId -> new Bound(checkpointId, Map.copyOf(heads)));
-    }
-
-    /** The caller's routing can be newer than the router's metadata, which then lacks the stream's shard count. */
-    private CompletableFuture<CommonHead> readLatestHead(StreamId streamId) {
-        MetadataView applied = router.getMetadata();
-        CompletableFuture<MetadataView> metadata =
-                applied.get(StreamRecord.TABLE.getKey(streamId)).isPresent()
-                        ? CompletableFuture.completedFuture(applied)
-                        : environment.metadataReader().get();
-        return metadata.thenCompose(view -> environment
-                .feeds()
-                .readLatestHead(
-                        streamId, StreamRecord.listShards(view, streamId).size()));
     }
 
     void onTick(long nowNanos) {

@@ -399,7 +399,7 @@ public final class RuleSetActor {
                 .orElseThrow(() ->
                         GatewayError.RULE_SET_NOT_FOUND.createException("ruleSet=%s was deleted.".formatted(name)));
         return admissionBounds
-                .readBound(routing, session.getUserKey())
+                .readBound(metadata, routing, session.getUserKey())
                 .thenAcceptAsync(
                         bound -> {
                             applyRouting(metadata);

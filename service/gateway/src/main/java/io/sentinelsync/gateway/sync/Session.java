@@ -385,7 +385,7 @@ public final class Session {
      * session must wait for a later head, against whose rules it is then checked.
      */
     private boolean authorizeHead(StreamView currentView) {
-        CommonHead head = currentView.getCommonHead();
+        CommonHead head = currentView.getHead();
         if (head.rules().published() != authorizedRevision) {
             if (currentView.hasSupersededRules()) {
                 return false;

@@ -39,7 +39,6 @@ final class StreamRouter {
     private final CutoverRequests cutoverRequests;
 
     private volatile RuleSetRecord routing;
-    private volatile MetadataView appliedMetadata = MetadataView.EMPTY;
 
     private SentinelEpoch epoch = SentinelEpoch.NONE;
     private long metadataVersion = -1;
@@ -65,11 +64,6 @@ final class StreamRouter {
         return routing;
     }
 
-    /** Thread-safe. */
-    MetadataView getMetadata() {
-        return appliedMetadata;
-    }
-
     Collection<StreamView> getViews() {
         return views.values();
     }
@@ -89,7 +83,6 @@ final class StreamRouter {
             return false;
         }
         metadataVersion = metadata.getVersion();
-        appliedMetadata = metadata;
 
         epoch = SentinelEpoch.readFrom(metadata);
         areLiftsChecked = metadata.isEnabled(FeatureLevel.LEVEL_6);
@@ -133,7 +126,7 @@ final class StreamRouter {
      */
     void admitSession(Session session, ClientOrigin origin, long minimumCheckpointId, Map<StreamId, CommonHead> heads) {
         StreamView routedView = getRoutedView(session);
-        CommonHead routedHead = heads.getOrDefault(routedView.getStreamId(), routedView.getCommonHead());
+        CommonHead routedHead = heads.getOrDefault(routedView.getStreamId(), routedView.getHead());
         checkAccess(session, routedView, routedHead.rules().published());
         if (routedHead.checkpointId() < minimumCheckpointId && !routedHead.hasIncompleteSnapshot()) {
             // An idle stream would otherwise pass the minimum only at its next keepalive.

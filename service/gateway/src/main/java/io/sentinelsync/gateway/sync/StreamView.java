@@ -11,7 +11,6 @@ import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.CommonHead;
-import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.OperationLists;
@@ -127,26 +126,8 @@ final class StreamView implements StreamFeedListener {
         return hasHead;
     }
 
-    CommonHead getCommonHead() {
+    CommonHead getHead() {
         return head;
-    }
-
-    /** Returns {@link #getCommonHead} with the log position of shard 0. */
-    StreamHead getHead() {
-        StreamHead first = head.shardHeads().get(0);
-        return new StreamHead(
-                first.position(),
-                first.lastOpId(),
-                head.checkpointId(),
-                first.checkpointIndex(),
-                head.state(),
-                head.rules());
-    }
-
-    /** Applies an entry of a stream that has one shard. */
-    void onEntry(FeedEntry entry) {
-        onOperations(0, entry.operations(), entry.head());
-        onHead(CommonHead.fromOnlyShard(streamId, entry.head()), entry.requests());
     }
 
     ReadPoint getCheckpointPoint() {

@@ -6,7 +6,7 @@ import com.google.common.collect.MoreCollectors;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.gateway.model.ModelSource;
 import io.sentinelsync.gateway.protocol.DataLine;
-import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
 import java.util.List;
@@ -57,13 +57,16 @@ class IsolationTest {
 
         for (int index = 0; index < 3; index++) {
             // The entries bypass the model's feed, whose delays are random. A MOVE changes no row.
-            StreamHead head = view.getHead();
+            StreamHead head = view.getHead().shardHeads().get(0);
             long opId = head.checkpointId() + 1;
-            var entry = new FeedEntry(
-                    new StreamHead(head.position(), opId, opId, head.checkpointIndex(), head.state()),
-                    List.of(new Operation(bucket, opId, Operation.Kind.MOVE, 1, Bytes.EMPTY, Bytes.EMPTY)),
-                    List.of());
-            actor.getScheduler().execute(() -> view.onEntry(entry));
+            var next = new StreamHead(head.position(), opId, opId, head.checkpointIndex(), head.state());
+            actor.getScheduler().execute(() -> {
+                view.onOperations(
+                        0,
+                        List.of(new Operation(bucket, opId, Operation.Kind.MOVE, 1, Bytes.EMPTY, Bytes.EMPTY)),
+                        next);
+                view.onHead(CommonHead.fromOnlyShard(view.getStreamId(), next), List.of());
+            });
             simulation.advanceTime(20);
         }
         assertThat(client.receivedWrites).hasSize(1);
