@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.bench.fault.ActionOutcome;
 import io.sentinelsync.bench.report.Report;
-import io.sentinelsync.bench.run.BenchSettings;
-import io.sentinelsync.bench.run.Benchmark;
-import io.sentinelsync.bench.workload.Overrides;
-import io.sentinelsync.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,18 +82,6 @@ class BenchFaultIT {
     }
 
     private Report runChecked(String scenario) throws IOException, InterruptedException {
-        String text = BenchWorkloads.extendLightLoad(scenario);
-        Report report = Benchmark.runWorkload(
-                new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory));
-        String summary = report.formatSummary() + "\nLogs: " + directory;
-
-        assertThat(report.violations()).as(summary).isEmpty();
-        assertThat(report.resnapshotProblems()).as(summary).isEmpty();
-        assertThat(report.actions()).as(summary).allMatch(action -> action.status() == ActionOutcome.Status.RUN);
-        assertThat(report.metrics().keySet())
-                .as(summary)
-                .contains("confirmation_ms", "propagation_ms", "removal_ms")
-                .noneMatch(name -> name.startsWith("unplanned_restarts"));
-        return report;
+        return BenchWorkloads.runChecked(BenchWorkloads.extendLightLoad(scenario), directory, List.of());
     }
 }

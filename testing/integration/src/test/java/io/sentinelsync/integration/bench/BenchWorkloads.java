@@ -1,9 +1,18 @@
 package io.sentinelsync.integration.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import io.sentinelsync.bench.fault.ActionOutcome;
+import io.sentinelsync.bench.report.Report;
+import io.sentinelsync.bench.run.BenchSettings;
+import io.sentinelsync.bench.run.Benchmark;
+import io.sentinelsync.bench.workload.Overrides;
+import io.sentinelsync.bench.workload.WorkloadFile;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 
 public final class BenchWorkloads {
     private BenchWorkloads() {}
@@ -12,5 +21,23 @@ public final class BenchWorkloads {
     public static String extendLightLoad(String scenario) throws IOException {
         return Resources.toString(Resources.getResource("io/sentinelsync/integration/light-load.yaml"), UTF_8)
                 + scenario;
+    }
+
+    /** Runs the workload {@code text} on a new cluster, and requires that every action ran and every check passed. */
+    static Report runChecked(String text, Path directory, List<String> nodeJvmOptions)
+            throws IOException, InterruptedException {
+        Report report = Benchmark.runWorkload(
+                new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory)
+                        .setNodeJvmOptions(nodeJvmOptions));
+        String summary = report.formatSummary() + "\nLogs: " + directory;
+
+        assertThat(report.violations()).as(summary).isEmpty();
+        assertThat(report.resnapshotProblems()).as(summary).isEmpty();
+        assertThat(report.actions()).as(summary).allMatch(action -> action.status() == ActionOutcome.Status.RUN);
+        assertThat(report.metrics().keySet())
+                .as(summary)
+                .contains("confirmation_ms", "propagation_ms", "removal_ms")
+                .noneMatch(name -> name.startsWith("unplanned_restarts"));
+        return report;
     }
 }
