@@ -15,6 +15,9 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.stream.LogPosition;
+import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -142,6 +145,17 @@ class ShardDeploymentTest {
                                 OptionalLong.empty()),
                         1);
         assertThat(next.listVersions()).map(StreamRecord::shardCount).containsExactly(4, 4);
+    }
+
+    @Test
+    void retiresAboveTheHighestCheckpointOnceEveryShardIsSealed() {
+        StreamHead early = new StreamHead(new LogPosition(1, 1), 10, 10, 1, StreamState.RETIRED);
+        StreamHead late = new StreamHead(new LogPosition(1, 1), 30, 30, 1, StreamState.RETIRED);
+        StreamHead unsealed = new StreamHead(new LogPosition(1, 1), 20, 20, 1, StreamState.STREAMING);
+        assertThat(MigrationController.computeFinalCheckpointId(List.of(early, late, unsealed)))
+                .isEmpty();
+        assertThat(MigrationController.computeFinalCheckpointId(List.of(early, late, early)))
+                .hasValue(30);
     }
 
     @Test
