@@ -1,6 +1,7 @@
 package io.sentinelsync.stream.feed;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FailureTimeouts;
@@ -22,18 +23,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Sends one stream's entries to the gateways that subscribe at this member. The subscriptions are confined to a thread of
- * their own, so neither an event loop nor the thread that publishes entries waits for their filtering and encoding. The
- * methods that are not private are thread-safe and only signal that thread.
+ * Sends one stream's entries to the gateways that subscribe at this member. The subscriptions are confined to a serial
+ * executor, so neither an event loop nor the thread that publishes entries waits for their filtering and encoding. The
+ * methods that are not private are thread-safe and only signal that executor.
  */
 final class BucketFanOut implements AutoCloseable {
     private static final int LEASE_TICKS = FailureTimeouts.scaleCount(35);
@@ -46,17 +44,9 @@ final class BucketFanOut implements AutoCloseable {
     private final Executor readExecutor;
     private final FailureCounter readFailures;
 
-    /** A member without subscribers has no thread. */
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("feed-fan-out", true),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final Executor executor;
 
-    /** Each gateway's latest request that the thread has not taken. One that is replaced here costs nothing more. */
+    /** Each gateway's latest request that the executor has not taken. One that is replaced here costs nothing more. */
     private final Map<Address, Open> pendingOpens = new ConcurrentHashMap<>();
 
     private final AtomicBoolean isDeliveryDue = new AtomicBoolean();
@@ -66,6 +56,11 @@ final class BucketFanOut implements AutoCloseable {
     /** Written before a new subscription reads the head, so either it sees an entry or that entry's signal is kept. */
     private volatile boolean hasSubscriptions;
 
+    /** Whether pacing holds an entry back. Otherwise the frequent release timer wakes no thread. */
+    private volatile boolean hasPacedEntries;
+
+    private volatile boolean isClosed;
+
     private final Map<Long, BucketSubscription> subscriptions = new LinkedHashMap<>();
     private final Set<BucketSubscription> readingSubscriptions = new HashSet<>();
     private SubscriptionIndex index = new SubscriptionIndex();
@@ -74,10 +69,13 @@ final class BucketFanOut implements AutoCloseable {
     BucketFanOut(
             FeedPublisher publisher,
             BiConsumer<Address, Push> sender,
+            Executor fanOutPool,
             Executor readExecutor,
             FailureCounter readFailures) {
         this.publisher = publisher;
         this.sender = sender;
+        Executor serial = MoreExecutors.newSequentialExecutor(fanOutPool);
+        executor = task -> serial.execute(() -> runReportingFailure(task));
         this.readExecutor = readExecutor;
         this.readFailures = readFailures;
     }
@@ -115,7 +113,9 @@ final class BucketFanOut implements AutoCloseable {
     }
 
     void signalRelease() {
-        signalWork(isReleaseDue);
+        if (hasPacedEntries) {
+            signalWork(isReleaseDue);
+        }
     }
 
     void signalTick() {
@@ -124,12 +124,21 @@ final class BucketFanOut implements AutoCloseable {
 
     @Override
     public void close() {
-        hasSubscriptions = false;
-        executor.shutdown();
+        isClosed = true;
+    }
+
+    /** A failed task can have skipped operations, and the serial executor would only log it. */
+    private static void runReportingFailure(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+        }
     }
 
     private void signalWork(AtomicBoolean isDue) {
-        if (hasSubscriptions && !isDue.getAndSet(true)) {
+        if (hasSubscriptions && !isClosed && !isDue.getAndSet(true)) {
             executor.execute(this::runDueWork);
         }
     }
@@ -151,6 +160,9 @@ final class BucketFanOut implements AutoCloseable {
     }
 
     private void runDueWork() {
+        if (isClosed) {
+            return;
+        }
         if (isDeliveryDue.getAndSet(false)) {
             deliverEntries();
         }
@@ -161,9 +173,13 @@ final class BucketFanOut implements AutoCloseable {
         if (isTickDue.getAndSet(false)) {
             handleTick();
         }
+        hasPacedEntries = Iterables.any(subscriptions.values(), BucketSubscription::hasPendingEntry);
     }
 
     private void replaceSubscription(Open request) {
+        if (isClosed) {
+            throw new ServiceException(FeedError.FEED_UNAVAILABLE, "The member has closed its log.");
+        }
         Address subscriber = request.subscriber();
         removeSubscriptions(subscription -> subscription.getSubscriber().equals(subscriber));
         var subscription = new BucketSubscription(

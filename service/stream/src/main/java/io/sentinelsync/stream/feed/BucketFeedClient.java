@@ -46,12 +46,12 @@ final class BucketFeedClient implements BucketFeed {
     private static final class Session {
         final long subscriptionId = ThreadLocalRandom.current().nextLong();
         final Address member;
-        MemberRole role;
+        volatile MemberRole role;
         long sequence;
         long consumedBytes;
         long reportedBytes;
         volatile long roundTripNanos;
-        long updatedAtNanos = System.nanoTime();
+        volatile long updatedAtNanos = System.nanoTime();
 
         /** Set on the I/O thread, so that a busy executor is not mistaken for a silent member. */
         volatile long receivedAtNanos = updatedAtNanos;
@@ -75,7 +75,7 @@ final class BucketFeedClient implements BucketFeed {
     private final Runnable removeDisconnectListener;
     private final BucketFilter filter;
 
-    private @Nullable Session session;
+    private volatile @Nullable Session session;
     private @Nullable StreamHead head;
     private boolean isLocating;
     private boolean isUpdateScheduled;
@@ -106,8 +106,7 @@ final class BucketFeedClient implements BucketFeed {
         this.listener = listener;
         this.stageTimer = stageTimer;
         filter = new BucketFilter(shardId, this::scheduleUpdate);
-        timer = PeriodicTasks.scheduleAligned(
-                rpc.getControlLoop(), () -> executor.execute(this::handleTick), FeedProtocol.HEARTBEAT_INTERVAL);
+        timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::requestTick, FeedProtocol.HEARTBEAT_INTERVAL);
         removeDisconnectListener = rpc.addDisconnectListener(peer -> executor.execute(this::leaveDisconnectedMember));
         executor.execute(this::handleTick);
     }
@@ -149,6 +148,20 @@ final class BucketFeedClient implements BucketFeed {
         if (!isUpdateScheduled) {
             isUpdateScheduled = true;
             executor.execute(this::sendUpdate);
+        }
+    }
+
+    /** Runs on an event loop. A session that hears its leader has work only once a second, so most ticks wake no thread. */
+    private void requestTick() {
+        Session current = session;
+        long nowNanos = System.nanoTime();
+        if (current == null
+                || !current.role.isLeader()
+                || rpc.isDisconnected(current.member)
+                || nowNanos - current.receivedAtNanos
+                        > SILENCE_BACKOFF.initial().toNanos()
+                || nowNanos - current.updatedAtNanos > RENEWAL_INTERVAL_NANOS) {
+            executor.execute(this::handleTick);
         }
     }
 

@@ -99,6 +99,10 @@ final class BucketSubscription {
         return cursor.position();
     }
 
+    boolean hasPendingEntry() {
+        return hasPendingEntry;
+    }
+
     boolean hasWindow() {
         return sentBytes - consumedBytes < FeedProtocol.WINDOW_BYTES;
     }

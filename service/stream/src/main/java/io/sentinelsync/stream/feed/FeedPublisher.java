@@ -62,6 +62,7 @@ public final class FeedPublisher implements AutoCloseable {
             NodeId nodeId,
             BiConsumer<Address, Push> pushSender,
             FeedSource source,
+            Executor fanOutPool,
             Executor readExecutor,
             FailureCounter readFailures,
             LongSupplier cacheBytes,
@@ -73,7 +74,7 @@ public final class FeedPublisher implements AutoCloseable {
         this.cacheBytes = cacheBytes;
         this.recentEntries = new RecentEntries(cacheBytes);
         this.head = source.getHead();
-        this.fanOut = new BucketFanOut(this, pushSender, readExecutor, readFailures);
+        this.fanOut = new BucketFanOut(this, pushSender, fanOutPool, readExecutor, readFailures);
     }
 
     /** Publishes each accepted entry, in log order, once {@link FeedSource#readEntries} can return it. */

@@ -18,13 +18,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Routes feed requests to the publishers of the streams of which this node is a member. */
 public final class FeedServer implements AutoCloseable {
     private static final int READ_THREAD_COUNT = 4;
+    private static final int FAN_OUT_THREAD_COUNT =
+            Math.max(2, Runtime.getRuntime().availableProcessors());
     private static final int RELEASES_PER_TICK = 5;
 
     private final NodeId nodeId;
@@ -36,6 +41,16 @@ public final class FeedServer implements AutoCloseable {
     /** Each subscriber has at most one read in progress, which bounds the queue. */
     private final ExecutorService readExecutor =
             Executors.newFixedThreadPool(READ_THREAD_COUNT, new DefaultThreadFactory("feed-read", true));
+
+    /** Each stream has at most one task here, and none blocks. */
+    private final ExecutorService fanOutPool = new ThreadPoolExecutor(
+            FAN_OUT_THREAD_COUNT,
+            FAN_OUT_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("feed-fan-out", true),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     private final FailureCounter readFailures;
     private final ScheduledFuture<?> timer;
@@ -108,6 +123,7 @@ public final class FeedServer implements AutoCloseable {
                         // A local message is passed by reference, and the feed's window counts only its rows.
                         subscriber.equals(rpc.getAddress()) ? push.copyRows() : push),
                 source,
+                fanOutPool,
                 readExecutor,
                 readFailures,
                 cacheBytesPerStream,
@@ -121,6 +137,7 @@ public final class FeedServer implements AutoCloseable {
         timer.cancel(false);
         publishers.values().forEach(FeedPublisher::close);
         readExecutor.shutdown();
+        fanOutPool.shutdown();
     }
 
     /** The last entry of a burst can wait for one period of this timer beyond its pacing. */

@@ -47,6 +47,7 @@ class BucketFanOutTest {
                 sendPermit.join();
             },
             new EmptyLog(),
+            task -> new Thread(task).start(),
             Runnable::run,
             new FailureCounter(new SimpleMeterRegistry(), "failures", "A read failed"),
             () -> 64 << 20,
