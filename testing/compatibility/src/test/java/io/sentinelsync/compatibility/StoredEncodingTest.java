@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.RulesReadiness;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.BinaryReader;
@@ -29,6 +30,7 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ReloadState;
 import io.sentinelsync.replicator.log.ResumePosition;
 import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StoredCheckpoints;
 import io.sentinelsync.replicator.log.StoredReferenceKey;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
@@ -48,6 +50,7 @@ import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.storage.placement.ResumeFloor;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
@@ -253,6 +256,23 @@ class StoredEncodingTest {
         assertThat(ReloadState.decode(state.toIndexChange().value())).isEqualTo(state);
         StoredSamples.assertLinesUnchanged(
                 "reload-state.txt", List.of(state.toIndexChange().toString()));
+    }
+
+    @Test
+    void encodesSameIndexOfStreamShard() throws IOException {
+        Bytes rowKey = new RowKey("jobs", "d1", "s").encode();
+        List<Row> rows = List.of(new Row("a", rowKey, Bytes.EMPTY, 1, 0), new Row("b", rowKey, Bytes.EMPTY, 1, 1));
+        var readiness =
+                new RulesReadiness(List.of(new RulesReadiness.ReadyShard(ShardId.of(new StreamId(7), 1, 4), 8)));
+
+        StoredSamples.assertLinesUnchanged(
+                "stream-shard-index.txt",
+                List.of(
+                        StoredCheckpoints.toIndexChange(new CheckpointRecord(2, 3, 4))
+                                .toString(),
+                        new StoredCheckpoints.Bounds(6, 5).toIndexChange().toString(),
+                        IndexRecords.encodeRows(rows).toString(),
+                        Json.encode(readiness).toUtf8()));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksFamily;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.source.DocumentKey;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Bloom filters of the document keys of one index. Most changes concern documents outside a stream's rules, and RocksDB
  * needs a cache lookup per file to find that a key is absent. A collection's filter is built only when such reads have
  * cost about as much as a scan of the collection's keys. So a large collection with few changes has no filter, and
- * neither has a member that has never led. Thread-safe.
+ * neither has a member that has never led, except in a stream with several shards. Thread-safe.
  */
 final class KeyFilter {
     static final int MISSES_PER_CHECK = 10_000;
@@ -73,6 +74,15 @@ final class KeyFilter {
 
     /** Reports that the store lacked a {@code key} that {@link #mightContain} accepted. */
     void recordMiss(Bytes key) {
+        recordMisses(key, 1);
+    }
+
+    /** Counts the {@code missCount} misses that a leader has had for each document in {@code changes}, so that a follower builds filters too. */
+    void anticipateMisses(List<IndexChange> changes, int missCount) {
+        changes.forEach(change -> recordMisses(change.key(), missCount));
+    }
+
+    private void recordMisses(Bytes key, int count) {
         CollectionState collection = findCollection(key);
         if (collection == null) {
             if (!IndexKeys.isDocumentKey(key) || collections.size() >= MAX_COLLECTION_COUNT) {
@@ -81,7 +91,7 @@ final class KeyFilter {
             Bytes prefix = Bytes.wrap(IndexKeys.getCollectionPrefix(key).toArray());
             collection = collections.computeIfAbsent(prefix, unused -> new CollectionState());
         }
-        if (collection.missCount.incrementAndGet() % MISSES_PER_CHECK == 0) {
+        if (collection.missCount.addAndGet(count) % MISSES_PER_CHECK < count) {
             CollectionState due = collection;
             scanExecutor.execute(() -> rebuildIfDue(IndexKeys.decodeCollection(key), due));
         }

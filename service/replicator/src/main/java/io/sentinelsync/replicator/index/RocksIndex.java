@@ -137,6 +137,11 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         changes.forEach(locations::applyChange);
     }
 
+    /** Builds the key filters that a leader would need if {@code missCount} absent keys accompanied each of {@code changes}. */
+    public void anticipateMisses(List<IndexChange> changes, int missCount) {
+        keyFilter.anticipateMisses(changes, missCount);
+    }
+
     /** Returns whether the earlier changes are durable. If they are not, the index {@link #needsReopen}. */
     public boolean flush() {
         if (writeFailure != null) {

@@ -36,6 +36,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         List<LogRetention.LogReader> listLogReaders();
 
+        /** Returns the number of shards of the log's stream. */
+        default int getShardCount() {
+            return 1;
+        }
+
         /** Returns whether the log has the buckets of {@code partition}. The log of a stream shard has only some. */
         default boolean ownsPartition(int partition) {
             return true;
@@ -134,6 +139,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
                 ? List.of(next.toIndexChange(), retention.toIndexChange())
                 : List.of(next.toIndexChange());
         index.writeChanges(Iterables.concat(accepted.entry().indexChanges(), stateChanges));
+        if (owner.getShardCount() > 1 && !next.head().hasIncompleteSnapshot()) {
+            // A leader also looks up the keys of the other shards' writes. Without a filter, a new one could not keep
+            // up.
+            index.anticipateMisses(accepted.entry().indexChanges(), owner.getShardCount() - 1);
+        }
         checkpoints.markApplied(next.head().checkpointId());
         unflushedBytes += encoded.length();
         state = next;

@@ -289,6 +289,11 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     @Override
+    public int getShardCount() {
+        return shardId.getCount();
+    }
+
+    @Override
     public boolean ownsPartition(int partition) {
         return shardId.ownsPartition(partition);
     }

@@ -60,6 +60,21 @@ class KeyFilterTest {
     }
 
     @Test
+    void buildsFilterFromAppliedChangesWithoutAnyRead() {
+        writeKeys(0, 20_000);
+        List<IndexChange> changes = createKeys(0, 1000)
+                .map(key -> new IndexChange(key, Bytes.EMPTY))
+                .toList();
+
+        filter.anticipateMisses(changes, 7);
+        assertThat(countAcceptedKeys(-1000, 0)).isEqualTo(1000);
+        filter.anticipateMisses(changes, 7);
+
+        assertThat(countAcceptedKeys(0, 20_000)).isEqualTo(20_000);
+        assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
+    }
+
+    @Test
     void replacesSaturatedFilter() {
         recordMisses(1);
         writeKeys(0, 400_000);

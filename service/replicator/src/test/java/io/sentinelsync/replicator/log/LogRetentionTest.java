@@ -73,6 +73,17 @@ class LogRetentionTest {
     }
 
     @Test
+    void requiresCopiesOfOnlyTheShardsPartitions() {
+        var shardRetention =
+                new LogRetention(MAX_LOG_BYTES, retention.toIndexChange().value(), partition -> partition < 64);
+
+        assertThat(selectPurgeIndex(shardRetention, List.of(createReader(100, 0, 64), createReader(1000, 0, 64))))
+                .isEqualTo(1000);
+        assertThat(selectPurgeIndex(shardRetention, List.of(createReader(100, 0, 64), createReader(1000, 1, 256))))
+                .isEqualTo(100);
+    }
+
+    @Test
     void countsNoCopyOnNodeThatDoesNotReportItsPartitions() {
         var unknown = new LogRetention.LogReader(new StorageProgress(1000, 0, null), true, false);
         assertThat(selectPurgeIndex(retention, List.of(createReader(100, 0, 256), unknown)))

@@ -42,6 +42,14 @@ class StorageLagTrackerTest {
     }
 
     @Test
+    void requiresOnlyTheShardsPartitions() {
+        var shardTracker = new StorageLagTracker(StreamHead.INITIAL, partition -> partition < 64, 0);
+
+        assertThat(shardTracker.measureLag(List.of(createReader(0, 0, 64)), 0)).isEqualTo(StorageLag.NONE);
+        assertThat(shardTracker.measureLag(List.of(createReader(0, 1, 256)), 0)).isNotEqualTo(StorageLag.NONE);
+    }
+
+    @Test
     void pausesChangesForLargeBacklogOfAnyAge() {
         recordEntries(1, StreamState.STREAMING, 600);
         StorageLag lag = measureLag(createReader(0, 0, 256));

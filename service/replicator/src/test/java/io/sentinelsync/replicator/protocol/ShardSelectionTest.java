@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
@@ -13,16 +14,18 @@ import io.sentinelsync.replicator.protocol.DocumentEvaluator.RowRules;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.DocumentRejectedException;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.RawBson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,27 @@ class ShardSelectionTest {
     }
 
     @Test
+    void recordsFailedProjectionInShardToWhichSpoolSendsDocument() {
+        CompiledRules rules = RulesCompiler.compileRules("""
+                bucket_definitions:
+                  by_owner:
+                    parameters: SELECT request.user_id() AS owner
+                    data:
+                      - SELECT _id AS id, details ->> 'kind' AS kind FROM orders WHERE owner = bucket.owner
+                """, "rules.yaml", "app");
+
+        for (int owner = 0; owner < 10; owner++) {
+            Bytes bson = RawBson.encodeDocument(
+                    BsonDocument.parse("{_id: 1, owner: 'user%d', details: 'not JSON'}".formatted(owner)));
+            long mask = rules.computeShardMask("orders", bson, SHARDS.size());
+            assertThat(Long.bitCount(mask)).isEqualTo(1);
+            assertRejectedOnlyBy(
+                    SHARDS.get(Long.numberOfTrailingZeros(mask)),
+                    (collection, unused) -> rules.evaluateDocument(collection, bson));
+        }
+    }
+
+    @Test
     void countsDocumentOncePerTableInAllShards() {
         List<BucketRow> rows = Stream.concat(
                         createRows("orders", SMALL_ROW, 40).stream(), createRows("copies", SMALL_ROW, 9).stream())
@@ -103,18 +127,9 @@ class ShardSelectionTest {
     }
 
     private static IndexReader createIndex(EvaluatedDocument document) {
-        NavigableMap<Bytes, Bytes> entries = new TreeMap<>(Map.of(document.indexKey(), document.indexRecord()));
-        return new IndexReader() {
-            @Override
-            public @Nullable Bytes readValue(Bytes key) {
-                return entries.get(key);
-            }
-
-            @Override
-            public NavigableMap<Bytes, Bytes> readRange(Bytes start, Bytes end, int maxCount) {
-                return new TreeMap<>(entries.subMap(start, end));
-            }
-        };
+        var index = new InMemoryIndex();
+        index.applyChanges(List.of(new IndexChange(document.indexKey(), document.indexRecord())));
+        return index;
     }
 
     private static Stream<String> listBuckets(ShardId shard) {
