@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesReadiness;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -271,8 +272,10 @@ class StoredEncodingTest {
                         StoredCheckpoints.toIndexChange(new CheckpointRecord(2, 3, 4))
                                 .toString(),
                         new StoredCheckpoints.Bounds(6, 5).toIndexChange().toString(),
+                        StoredCheckpoints.encodeRequiredCheck(9).toString(),
                         IndexRecords.encodeRows(rows).toString(),
-                        Json.encode(readiness).toUtf8()));
+                        Json.encode(readiness).toUtf8(),
+                        Json.encode(new RetainedCheckpoint(new StreamId(13), 5)).toUtf8()));
     }
 
     @Test

@@ -1,11 +1,13 @@
 package io.sentinelsync.simulation;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.simulation.ModelSource.Commit;
 import io.sentinelsync.simulation.PromiseChecker.RowId;
 import io.sentinelsync.simulation.PromiseChecker.Violation;
 import io.sentinelsync.simulation.UnreportedChanges.DocumentId;
+import io.sentinelsync.simulation.UnreportedChanges.StaleVersion;
 import io.sentinelsync.stream.CommonHead;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.ObservedRequest;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Checks the heads and answers of a stream with several shards against the source's true history. It takes them from both
@@ -182,11 +185,26 @@ final class CommonHeadChecker implements StreamFeedListener {
         }
     }
 
-    /** Each shard's {@link PromiseChecker} decides which versions the documents of an unreported change may have. */
+    /** A document may have a version from before an unreported change, but then in the buckets of all shards. */
     private boolean matchesCommit(Commit commit) {
-        Set<DocumentId> exempt = simulation.unreportedChanges.listDocuments(commit);
-        return Maps.filterKeys(computeRows(commit), row -> !exempt.contains(row.getDocumentId()))
-                .equals(Maps.filterKeys(publishedRows, row -> !exempt.contains(row.getDocumentId())));
+        Map<RowId, String> expected = computeRows(commit);
+        if (expected.equals(publishedRows)) {
+            return true;
+        }
+        ListMultimap<DocumentId, StaleVersion> allowed = simulation.unreportedChanges.listAllowedVersions(commit);
+        Set<DocumentId> staleDocuments = allowed.values().stream()
+                .filter(this::isPublished)
+                .map(StaleVersion::document)
+                .collect(Collectors.toSet());
+        return Maps.filterKeys(expected, row -> !staleDocuments.contains(row.getDocumentId()))
+                .equals(Maps.filterKeys(publishedRows, row -> !staleDocuments.contains(row.getDocumentId())));
+    }
+
+    private boolean isPublished(StaleVersion stale) {
+        ModelRules rules = group.revisions.get(publishedRevision);
+        return PromiseChecker.computeRows(stale.document().collection(), stale.findVersion(), rules, bucket -> true)
+                .equals(Maps.filterKeys(
+                        publishedRows, row -> row.getDocumentId().equals(stale.document())));
     }
 
     private Map<RowId, String> computeRows(Commit commit) {

@@ -382,7 +382,7 @@ final class PromiseChecker {
         return computeRows(collection, document, rules, ownsBucket);
     }
 
-    private static Map<RowId, String> computeRows(
+    static Map<RowId, String> computeRows(
             String collection, ModelDocument document, ModelRules rules, Predicate<String> ownsBucket) {
         Map<RowId, String> rows = new LinkedHashMap<>();
         if (document != null) {

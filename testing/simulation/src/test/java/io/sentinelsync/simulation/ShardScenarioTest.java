@@ -17,7 +17,9 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that affect the shards of one stream differently. {@link CommonHeadChecker} checks every common checkpoint and answer. */
 @ParameterizedClass(name = "seed={0}")
@@ -179,6 +181,35 @@ class ShardScenarioTest {
 
         assertThat(getShard(FIRST_OWNER).getProgress().resnapshotCount()).isEqualTo(1);
         assertThat(getShard(SECOND_OWNER).getProgress().resnapshotCount()).isZero();
+    }
+
+    @ParameterizedTest(name = "crashesLeader={0}")
+    @ValueSource(booleans = {false, true})
+    void servesNoDropThatOnlyOneShardHasNoticed(boolean crashesLeader) {
+        source.putDocument(PARTS, 0, BOTH_OWNERS, false);
+        source.beforeProbe = () -> {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
+        };
+        startStream();
+        ModelStream late = getShard(SECOND_OWNER);
+        ModelStream early = getShard(FIRST_OWNER);
+        late.getLeader().failsPolls = true;
+
+        simulation.moveCollectionSilently(PARTS, null);
+        simulation.runUntil(early.checker::hasConverged);
+        runWithWrites(Duration.ofMillis(300));
+        if (crashesLeader) {
+            // Small entries move the logged position past the barrier that has required the check.
+            late.getLeader().protocol.setLimits(new ResourceLimits(2, 50_000));
+            runWithWrites(Duration.ofMillis(300));
+            late.getLeader().crashLeader();
+            late.electLeader();
+            late.getLeader().failsPolls = true;
+            runWithWrites(Duration.ofMillis(500));
+        }
+        late.getLeader().failsPolls = false;
+
+        simulation.awaitConvergence();
     }
 
     @Test

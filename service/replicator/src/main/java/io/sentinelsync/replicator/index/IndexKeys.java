@@ -24,6 +24,8 @@ public final class IndexKeys {
 
     public static final Bytes CHECKPOINT_BOUNDS = Bytes.wrap(new byte[] {STATE, 11});
 
+    public static final Bytes REQUIRED_CHECK = Bytes.wrap(new byte[] {STATE, 13});
+
     private static final byte CHECKPOINT = 12;
 
     private static final Bytes REFERENCE_KEY_PREFIX = Bytes.wrap(new byte[] {STATE, 9});

@@ -16,10 +16,14 @@ import java.util.random.RandomGenerator;
 final class BarrierScheduler {
     static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
 
+    /** In a stream with several shards, this bit of a nonce marks the barrier of {@link #requestCompletionBarrier}. */
+    private static final long COMPLETION_BIT = 1;
+
     private final ShardId shardId;
     private final RandomGenerator random;
     private final StreamEffects effects;
     private long requestedIndex;
+    private long completionIndex;
     private long issuedIndex;
     private long observedIndex;
     private long nonce;
@@ -38,6 +42,21 @@ final class BarrierScheduler {
     long requestBarrier() {
         requestedIndex = issuedIndex + 1;
         return requestedIndex;
+    }
+
+    /** Like {@link #requestBarrier}, and tells the stream's other shards that the scans of this one's snapshot are complete. */
+    long requestCompletionBarrier() {
+        completionIndex = requestBarrier();
+        return completionIndex;
+    }
+
+    /** Returns whether {@code sentinel} has the completion barrier of another shard of this stream. */
+    boolean hasSiblingCompletion(SentinelDocument sentinel) {
+        return shardId.getCount() > 1
+                && sentinel.barriers().stream()
+                        .anyMatch(barrier -> (barrier.nonce() & COMPLETION_BIT) != 0
+                                && !barrier.shardId().equals(shardId)
+                                && barrier.shardId().getStreamId().equals(shardId.getStreamId()));
     }
 
     /** Makes sure that some sentinel event will arrive, which the outstanding barrier already does. */
@@ -60,7 +79,7 @@ final class BarrierScheduler {
     /** Issues a barrier that replaces the outstanding one and serves its requests too. */
     void issueBarrier(long highestKnownCounter, long nowNanos) {
         issuedIndex++;
-        nonce = random.nextLong();
+        nonce = createBarrierNonce(observedIndex < completionIndex && issuedIndex >= completionIndex);
         counterAtIssue = highestKnownCounter;
         issuedAtNanos = nowNanos;
         sentAtNanos = nowNanos;
@@ -69,9 +88,14 @@ final class BarrierScheduler {
 
     /** Sends a barrier once, beside the outstanding one. It serves no request, so the caller must watch for its stamp. */
     Stamp.Barrier sendExtraBarrier() {
-        var barrier = new Stamp.Barrier(shardId, random.nextLong());
+        var barrier = new Stamp.Barrier(shardId, createBarrierNonce(false));
         effects.requestBarrier(barrier.nonce());
         return barrier;
+    }
+
+    private long createBarrierNonce(boolean isCompletion) {
+        long bits = random.nextLong();
+        return shardId.getCount() == 1 ? bits : (bits & ~COMPLETION_BIT) | (isCompletion ? COMPLETION_BIT : 0);
     }
 
     long createNonce() {

@@ -304,7 +304,7 @@ final class CatalogMonitor {
         if (!added.isEmpty()) {
             addRanges.accept(added);
         } else if (request.isFinal() && reloads.getCollections().isEmpty() && completionBarrierIndex == NO_BARRIER) {
-            completionBarrierIndex = barriers.requestBarrier();
+            completionBarrierIndex = isSnapshotting ? barriers.requestCompletionBarrier() : barriers.requestBarrier();
         }
         answers.observePoll(poll.sentinel());
         if (poll.hasSilentChanges() && isIdle()) {

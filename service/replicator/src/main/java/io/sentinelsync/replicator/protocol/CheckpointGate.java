@@ -1,5 +1,7 @@
 package io.sentinelsync.replicator.protocol;
 
+import io.sentinelsync.replicator.index.IndexReader;
+import io.sentinelsync.replicator.log.StoredCheckpoints;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.stream.StreamState;
@@ -13,6 +15,9 @@ import io.sentinelsync.stream.StreamState;
  *
  * <p>The checkpoint that ends a snapshot waits for a check too (P2). A chunk can have been read before a truncation and merged after
  * it, and an insert of a key that is not scanned yet shows nothing. Only the {@link ReferenceKey} then reveals the removed documents.
+ *
+ * <p>A stream shard also waits for a check once another shard has completed the scans of a snapshot (S2). Those scans can have found a
+ * drop without events. A common checkpoint would otherwise show it in that shard's buckets, and not yet in this one's.
  *
  * <p>A stream whose checks are slow is fenced again before its check ends, and its latest sentinel event is then above the next
  * fence. The stream therefore publishes the last event that it proposed, which is below that fence. The later operations stay unpublished.
@@ -32,12 +37,25 @@ final class CheckpointGate {
     /** The generation of the last fence below a proposal. */
     private long fenceGeneration;
 
-    /** A check must follow this checkpoint counter: the first that was proposed above that fence, or at the end of a snapshot. */
+    /** A check must follow this checkpoint counter: the first that was proposed above that fence, at the end of a snapshot, or at the end of another shard's. */
     private long requiredCheckCounter;
 
-    CheckpointGate(Sequencer sequencer, CheckpointRecorder recorder) {
+    CheckpointGate(Sequencer sequencer, CheckpointRecorder recorder, IndexReader appliedIndex) {
         this.sequencer = sequencer;
         this.recorder = recorder;
+        long storedCounter = StoredCheckpoints.readRequiredCheck(appliedIndex);
+        if (CheckpointIds.fromCounter(storedCounter) > sequencer.getLoggedCheckpointId()) {
+            requiredCheckCounter = storedCounter;
+        }
+    }
+
+    /** Requires a check that follows the sentinel event that was just observed, also from a later leader. */
+    void requireCheck() {
+        requiredCheckCounter = sequencer.getHighestCounter();
+        sequencer.addIndexChange(StoredCheckpoints.encodeRequiredCheck(requiredCheckCounter));
+        if (hasProposal()) {
+            sequencer.setAwaitedCheckCounter(requiredCheckCounter);
+        }
     }
 
     /**

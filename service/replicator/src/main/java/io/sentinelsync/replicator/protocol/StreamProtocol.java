@@ -102,7 +102,7 @@ public final class StreamProtocol {
         barriers = new BarrierScheduler(shardId, random, effects);
         fences = new FenceTracker(shardId, barriers);
         recorder = new CheckpointRecorder(shardId, ruleSet, sequencer, appliedIndex, effects);
-        checkpoints = new CheckpointGate(sequencer, recorder);
+        checkpoints = new CheckpointGate(sequencer, recorder, appliedIndex);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
@@ -465,6 +465,9 @@ public final class StreamProtocol {
             barriers.markObserved(nowNanos);
         }
         scanner.observeSentinel(sentinel, nowNanos);
+        if (barriers.hasSiblingCompletion(sentinel)) {
+            checkpoints.requireCheck();
+        }
         if (!position.hasPosition()) {
             return;
         }
