@@ -18,6 +18,7 @@ import io.sentinelsync.ingest.protocol.SpoolMethods.ReadRequest;
 import io.sentinelsync.ingest.protocol.SpoolNode;
 import io.sentinelsync.ingest.protocol.SpoolSettings;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
+import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.Spool;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.rpc.RpcError;
@@ -59,6 +60,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     boolean isCutOffFromSource;
     boolean ignoresMetadata;
     boolean hasFailed;
+    long maxPollReplyBytes;
     boolean refusesReads;
     boolean refusesCopies;
     boolean refusesHeartbeats;
@@ -175,6 +177,14 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
                         throw new ServiceException(RpcError.RPC_UNAVAILABLE, "The connection was closed.");
                     }
                     if (request instanceof Poll) {
+                        maxPollReplyBytes = Math.max(
+                                maxPollReplyBytes,
+                                ((List<ReadResult>) reply)
+                                        .stream()
+                                                .filter(result -> result.reply() != null)
+                                                .mapToLong(result -> EventCodec.estimateSize(
+                                                        result.reply().events()))
+                                                .sum());
                         return (R) ((List<ReadResult>) reply)
                                 .stream().map(this::introduceDefect).toList();
                     }

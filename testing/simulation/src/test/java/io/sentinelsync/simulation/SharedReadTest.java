@@ -114,6 +114,20 @@ class SharedReadTest extends ScenarioTestBase {
     }
 
     @Test
+    void dividesLargeRepliesBetweenMessages() {
+        addStreams(5);
+        source.paddingBytes = 2 << 20;
+        source.putDocument(ORDERS, 0, FIRST_OWNER, false);
+
+        assertConvergesWithoutResnapshot();
+        assertThat(simulation.spools.stream()
+                        .mapToLong(spool -> spool.maxPollReplyBytes)
+                        .max()
+                        .orElseThrow())
+                .isBetween(2L << 20, 7L << 20);
+    }
+
+    @Test
     void continuesOnSpoolsWhenLevel6IsEnabled() {
         simulation.hasFeatureLevel6 = false;
         stream.getLeader().crashLeader();
@@ -131,17 +145,7 @@ class SharedReadTest extends ScenarioTestBase {
 
     @Test
     void defersBumpsOfOtherRuleSetsUntilOwnRequest() {
-        ResumePosition position = stream.getProgress().position();
-        var process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
-        ModelRules rules = stream.getLatestRules();
-        var opening = new CursorRouter(
-                        stream.id.getOnlyShard(), rules.id(), rules.collections(), stream.getLeader(), process)
-                .openCursor(new ResumePoint(position.token(), position.sentinel()));
-        simulation.runUntil(opening::isDone);
-        List<List<ChangeEvent>> batches = new ArrayList<>();
-        collectBatches(opening.join(), batches);
-        loop.runFor(Duration.ofSeconds(1));
-        batches.clear();
+        List<List<ChangeEvent>> batches = followSpools();
 
         for (int index = 0; index < 100; index++) {
             simulation.sendStamp(new Stamp.CheckpointRequest("another rule set", 1, index));
@@ -156,6 +160,47 @@ class SharedReadTest extends ScenarioTestBase {
                 .anyMatch(event -> event instanceof ChangeEvent.SentinelChange change
                         && SentinelDocument.parse(change.document()) instanceof SentinelDocument bump
                         && bump.requests().stream().anyMatch(each -> each.nonce() == request.nonce()));
+    }
+
+    /** The preceding document has just used up the fetch interval, so only the stamp can cause a reply within half of it. */
+    @Test
+    void deliversBumpWithOwnBarrierBeforeNextBatchIsDue() {
+        List<List<ChangeEvent>> batches = followSpools();
+        for (int nonce = 0; nonce < 10; nonce++) {
+            var barrier = new Stamp.Barrier(stream.id.getOnlyShard(), nonce);
+            source.putDocument(ORDERS, nonce, FIRST_OWNER, false);
+            batches.clear();
+            simulation.sendStamp(barrier);
+            simulation.runUntil(
+                    () -> SentinelDocument.parse(source.getLastCommit().sentinel) instanceof SentinelDocument bump
+                            && bump.barriers().contains(barrier));
+            var sentinel = source.getLastCommit().sentinel;
+
+            assertThat(loop.runUntil(
+                            () -> batches.stream()
+                                    .flatMap(List::stream)
+                                    .anyMatch(event -> event instanceof ChangeEvent.SentinelChange change
+                                            && sentinel.equals(change.document())),
+                            Simulation.SETTINGS.fetchInterval().dividedBy(2)))
+                    .isTrue();
+            loop.runFor(Duration.ofMillis(200));
+        }
+    }
+
+    /** Opens a further cursor for the stream, and returns the list to which it adds its batches from a second later. */
+    private List<List<ChangeEvent>> followSpools() {
+        ResumePosition position = stream.getProgress().position();
+        var process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
+        ModelRules rules = stream.getLatestRules();
+        var opening = new CursorRouter(
+                        stream.id.getOnlyShard(), rules.id(), rules.collections(), stream.getLeader(), process)
+                .openCursor(new ResumePoint(position.token(), position.sentinel()));
+        simulation.runUntil(opening::isDone);
+        List<List<ChangeEvent>> batches = new ArrayList<>();
+        collectBatches(opening.join(), batches);
+        loop.runFor(Duration.ofSeconds(1));
+        batches.clear();
+        return batches;
     }
 
     private void collectBatches(AsyncCursor cursor, List<List<ChangeEvent>> batches) {

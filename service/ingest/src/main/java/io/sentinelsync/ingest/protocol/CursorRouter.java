@@ -191,10 +191,7 @@ public final class CursorRouter {
     /** Lets the spools purge the events before {@code committed}, which is null if the stream needs no past events. */
     public void reportPosition(@Nullable SentinelId committed) {
         var position = new StreamPosition(shardId, committed == null ? Long.MAX_VALUE : committed.counter());
-        for (NodeId node : environment.listSpools()) {
-            Futures.ignoreResult(
-                    environment.callNode(node, SpoolMethods.REPORT_POSITION, position, SpoolMethods.TIMEOUT));
-        }
+        environment.getSpoolClient().reportPosition(position);
     }
 
     @GuardedBy("this")

@@ -8,6 +8,7 @@ import io.sentinelsync.core.Codec;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadRequest;
+import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
 import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
@@ -60,6 +61,8 @@ public final class SharedReadMethods {
         }
     }
 
+    public record Positions(List<StreamPosition> positions) {}
+
     /** With two, the spool can reply again while the successor of the first poll is in transit. */
     static final int POLL_COUNT = 2;
 
@@ -75,6 +78,9 @@ public final class SharedReadMethods {
             TrafficClass.CONTROL,
             createListCodec(HeadRequest::writeTo, HeadRequest::readFrom),
             createListCodec(ReaderHead::writeTo, ReaderHead::readFrom));
+
+    static final RpcMethod<Positions, Boolean> REPORT_POSITIONS = new RpcMethod<>(
+            "ingest.reportPositions", TrafficClass.CONTROL, Codec.ofJson(Positions.class), RpcMethod.ACKNOWLEDGEMENT);
 
     private SharedReadMethods() {}
 

@@ -9,6 +9,7 @@ import io.sentinelsync.ingest.protocol.SharedReadMethods.Poll;
 import io.sentinelsync.ingest.protocol.SharedReadMethods.ReadResult;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadRequest;
+import io.sentinelsync.ingest.spool.EventCodec;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class SharedReadServer {
 
     /** By then, the sender has failed every read of the channel. */
     private static final long CHANNEL_TIMEOUT_NANOS = 2 * SpoolMethods.TIMEOUT.toNanos();
+
+    /** Further results go to the next poll, so that many streams' large replies never exceed the size of one RPC message. */
+    private static final long MAX_MESSAGE_BYTES = 4 << 20;
 
     private record WaitingRead(ReadRequest request, long startNanos, CompletableFuture<ReadReply> reply) {}
 
@@ -116,7 +120,7 @@ final class SharedReadServer {
         return new ReadResult(request.id(), reply, reply != null && server.isDeferrable(request.streamId(), reply));
     }
 
-    /** The reads of one node. One pass at a time serves those that are due, and sends all results in the reply to one poll. */
+    /** The reads of one node. One pass at a time serves those that are due, and sends the results in the reply to one poll. */
     private final class Channel {
         @GuardedBy("this")
         private final Deque<WaitingPoll> polls = new ArrayDeque<>();
@@ -126,7 +130,7 @@ final class SharedReadServer {
         private List<WaitingRead> reads = new ArrayList<>();
 
         @GuardedBy("this")
-        private List<ReadResult> results = new ArrayList<>();
+        private final Deque<ReadResult> results = new ArrayDeque<>();
 
         @GuardedBy("this")
         private long polledAtNanos = environment.getNanos();
@@ -209,15 +213,21 @@ final class SharedReadServer {
 
         void endPass() {
             WaitingPoll poll;
-            List<ReadResult> sentResults;
+            List<ReadResult> sentResults = new ArrayList<>();
             synchronized (this) {
                 isPassRunning = false;
                 if (!isPollDue()) {
                     return;
                 }
                 poll = polls.removeFirst();
-                sentResults = results;
-                results = new ArrayList<>();
+                long byteCount = 0;
+                while (!results.isEmpty() && byteCount < MAX_MESSAGE_BYTES) {
+                    ReadResult result = results.removeFirst();
+                    sentResults.add(result);
+                    byteCount += result.reply() == null
+                            ? 0
+                            : EventCodec.estimateSize(result.reply().events());
+                }
             }
             poll.results().complete(sentResults);
         }

@@ -1,15 +1,19 @@
 package io.sentinelsync.ingest.protocol;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.SharedReadMethods.ReadResult;
 import io.sentinelsync.ingest.protocol.SharedReadMethods.ReaderHead;
 import io.sentinelsync.ingest.protocol.SpoolMethods.HeadRequest;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadReply;
 import io.sentinelsync.ingest.protocol.SpoolMethods.ReadRequest;
+import io.sentinelsync.ingest.protocol.SpoolMethods.StreamPosition;
 import io.sentinelsync.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +41,9 @@ public final class SpoolClient {
 
     private static final long SAMPLE_PERIOD_NANOS = SpoolMethods.MAX_WAIT.toNanos();
 
+    /** Equals the period of each leader's reports, so that one message carries those of all leaders. */
+    private static final long POSITION_PERIOD_NANOS = SECONDS.toNanos(1);
+
     /** The node's requests for the head of one spool, on behalf of the cursors that read another. */
     private static final class Watch {
         /** The cursors of the last request, until its answer is handled. */
@@ -60,6 +67,9 @@ public final class SpoolClient {
 
     @GuardedBy("this")
     private final Map<NodeId, Watch> watches = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Map<ShardId, StreamPosition> unsentPositions = new LinkedHashMap<>();
 
     /** When the earliest timer of {@link #updateWatches} expires, or null. */
     @GuardedBy("this")
@@ -115,6 +125,36 @@ public final class SpoolClient {
         SharedReadChannel channel = channels.get(spool);
         if (channel != null) {
             channel.sendPolls();
+        }
+    }
+
+    /** Sends {@code position} to every spool, with those of the node's other streams. */
+    synchronized void reportPosition(StreamPosition position) {
+        if (unsentPositions.isEmpty()) {
+            long delayNanos =
+                    PeriodicTasks.alignDelay(environment.getNanos(), POSITION_PERIOD_NANOS, POSITION_PERIOD_NANOS);
+            environment.scheduleTask(delayNanos, this::sendPositions);
+        }
+        unsentPositions.put(position.shardId(), position);
+    }
+
+    private void sendPositions() {
+        List<StreamPosition> positions;
+        synchronized (this) {
+            positions = List.copyOf(unsentPositions.values());
+            unsentPositions.clear();
+        }
+        for (NodeId spool : environment.listSpools()) {
+            if (environment.hasFeatureLevel6()) {
+                Futures.ignoreResult(environment.callNode(
+                        spool,
+                        SharedReadMethods.REPORT_POSITIONS,
+                        new SharedReadMethods.Positions(positions),
+                        SpoolMethods.TIMEOUT));
+            } else {
+                positions.forEach(position -> Futures.ignoreResult(
+                        environment.callNode(spool, SpoolMethods.REPORT_POSITION, position, SpoolMethods.TIMEOUT)));
+            }
         }
     }
 

@@ -53,7 +53,7 @@ public final class SpoolNode implements AutoCloseable {
     /** The last events before a pause of the source wait for a timer, which runs for this many fetch intervals after them. */
     private static final int REPLY_TIMER_COUNT = 3;
 
-    /** The period of heartbeats, flushes and copies. */
+    /** The period of flushes, copies and the supervision of the reader. */
     private static final long SHORT_PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
     /** The period of syncs, purges and reads of the sentinel. */
@@ -177,7 +177,14 @@ public final class SpoolNode implements AutoCloseable {
         registry.register(
                 SpoolMethods.OFFER_SEGMENTS, request -> node.get().copier.offerSegments(request));
         registry.register(SpoolMethods.READ_BLOCKS, request -> node.get().copier.readBlocks(request));
-        registry.register(SpoolMethods.REPORT_POSITION, position -> node.get().recordPosition(position));
+        registry.register(SpoolMethods.REPORT_POSITION, position -> {
+            node.get().recordPosition(position);
+            return completedFuture(true);
+        });
+        registry.register(SharedReadMethods.REPORT_POSITIONS, report -> {
+            report.positions().forEach(node.get()::recordPosition);
+            return completedFuture(true);
+        });
         registry.register(SpoolMethods.REPORT_SILENCE, report -> node.get().handleSilence(report));
         registry.register(
                 SpoolMethods.GET_STATE, unused -> completedFuture(node.get().getState()));
@@ -272,9 +279,8 @@ public final class SpoolNode implements AutoCloseable {
         return completedFuture(reader.isLive() && server.canContinueFrom(report.streamId(), report.sentinel()));
     }
 
-    private CompletableFuture<Boolean> recordPosition(StreamPosition position) {
+    private void recordPosition(StreamPosition position) {
         positionReports.put(position.shardId(), new PositionReport(position.counter(), environment.getNanos()));
-        return completedFuture(true);
     }
 
     private synchronized void superviseReader() {
