@@ -63,7 +63,8 @@ final class LogDirectory {
     LogDirectory(Path hostDirectory, long groupId) {
         // Ratis needs an absolute path.
         root = hostDirectory.resolve(Long.toHexString(groupId)).toAbsolutePath().normalize();
-        ratisGroupId = RaftGroupId.valueOf(new UUID(1, groupId));
+        // Ratis names a group's JMX bean and metrics by the low 48 bits, which the shards of one stream have in common.
+        ratisGroupId = RaftGroupId.valueOf(new UUID(1, groupId ^ (groupId >>> 48)));
     }
 
     RaftGroupId getRatisGroupId() {
