@@ -1,6 +1,7 @@
 package io.sentinelsync.replicator.service;
 
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ShardId;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -25,6 +27,9 @@ import java.util.stream.Collectors;
 public final class ReplicatorClient {
     private static final Duration RESNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ROW_COUNT_TIMEOUT = Duration.ofMinutes(2);
+
+    /** The most that a paused node adds to a status. After it, all members are asked. */
+    private static final Duration PREFERRED_LEADER_TIMEOUT = Duration.ofMillis(100);
 
     /** Two members on an overloaded machine have been without a leader for 5 s. */
     private static final RetryPolicy LEADER_SEARCH =
@@ -46,6 +51,26 @@ public final class ReplicatorClient {
      * advanced member that answered, or with zeros.
      */
     public CompletableFuture<StreamStatus> getStatus(ShardId shardId) {
+        return readPreferredLeaderStatus(shardId)
+                .thenCompose(status -> status.filter(ReplicatorClient::isFromLeader)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> readStatusFromAllMembers(shardId)));
+    }
+
+    /** The preferred leader usually leads, and the followers then need not build a status. Never fails. */
+    private CompletableFuture<Optional<StreamStatus>> readPreferredLeaderStatus(ShardId shardId) {
+        return cluster.metadata()
+                .getView()
+                .get(StreamPlacement.TABLE.getKey(shardId))
+                .map(StreamPlacement::preferredLeader)
+                .filter(cluster.liveness()::isAlive)
+                .map(nodeId -> cluster.callNodeOrSelf(
+                                nodeId, ReplicatorRpc.GET_STATUS, shardId, PREFERRED_LEADER_TIMEOUT)
+                        .handle((status, failure) -> Optional.ofNullable(status)))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private CompletableFuture<StreamStatus> readStatusFromAllMembers(ShardId shardId) {
         Comparator<StreamStatus> authority = Comparator.comparing(ReplicatorClient::isFromLeader)
                 .thenComparingLong(status -> status.counters().logIndex());
         return ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.GET_STATUS, ReplicatorClient::isFromLeader)
