@@ -43,8 +43,17 @@ A shard also waits, for at most 5 s, until a reader covers the new rules, or K s
 **Followers build key filters.** A leader looks up K - 1 foreign keys for each own one. A microbenchmark with 12 million keys gave 0.7 µs with the filter and 10 to 12 µs without, and 13.5 s to build it.
 A follower reads nothing, so it counts K - 1 misses for each applied change. Streams with one shard are unchanged. The gain in a real failover has not been measured.
 
+**A shard tells a scan worker when it leaves.** A worker delays a read until all shards have asked for it, and waits 5 s for an absent one. A shard that avoided the worker after a stale read
+therefore stopped the others, again and again, and about 1% of the seeds of some scenarios exceeded the recovery limit of 45 s. The shard now withdraws from the previous worker.
+
+| 250 seeds with renames, simulated time to recover | Median | p90 | Maximum | Documents read |
+|---|---|---|---|---|
+| Without the withdrawal | 10.6 s | 23.5 s | 53.3 s | 46,027 |
+| With it | 6.2 s | 12.4 s | 32.3 s | 52,389 |
+
 ## Wrong guesses
 
+- *Those slow seeds come from shards that read separately at a limited rate.* They all had different splits, but one had no rate limit. A trace showed the waits.
 - *The first request of a bump proves that a shard has answered the bump.* A shard can answer a repeated request and discard a new one of the same bump. It now logs a marker only if it answers all.
 - *Each shard can notice a drop without events on its own.* One of 600 seeds with clients showed a rename in one shard's buckets and not yet in another's, so a row that had moved between them was missing. With one log,
   such a change appears late but whole. The barrier that completes a snapshot's scans now has a marked nonce, and the other shards create no checkpoint at or after it until their own catalog check has passed.

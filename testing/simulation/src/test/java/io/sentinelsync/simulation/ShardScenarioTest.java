@@ -268,6 +268,24 @@ class ShardScenarioTest {
     }
 
     @Test
+    void waitsForNoShardThatHasMovedToAnotherWorker() {
+        simulation.limits = new ResourceLimits(50_000, 200);
+        simulation.chunkDelay = Duration.ofMillis(20);
+        group = simulation.addShardedStream(BOTH_OWNERS, SHARD_COUNT);
+        ModelStream moving = getShard(FIRST_OWNER);
+        ModelWorker worker = simulation.workers.get(0);
+        simulation.runUntil(() -> worker.reads.size() == 2);
+
+        // A worker waits for an absent shard for 5 s.
+        for (int count = 0; count < 45; count++) {
+            moving.getLeader().avoidWorker(worker.id);
+            loop.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(getShard(SECOND_OWNER).getProgress().state()).isEqualTo(StreamState.STREAMING);
+    }
+
+    @Test
     void resumesBetweenSentinelEventsWithSpoolsAndOwnCursorsInTurn() {
         simulation.startSpools();
         // Each document then fills an entry, so a position names the documents since the last sentinel event.

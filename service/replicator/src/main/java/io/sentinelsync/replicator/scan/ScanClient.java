@@ -46,6 +46,9 @@ public final class ScanClient {
     @GuardedBy("this")
     private final Map<NodeId, Long> failedAtNanos = new HashMap<>();
 
+    @GuardedBy("this")
+    private final Map<Integer, NodeId> workersByChannel = new HashMap<>();
+
     /** Doubles when a call times out, so that a slow source or network still allows progress. */
     @GuardedBy("this")
     private Duration timeout = TIMEOUT_BACKOFF.initial();
@@ -59,6 +62,9 @@ public final class ScanClient {
     public CompletableFuture<Optional<ChunkDigest>> readChunk(ChunkRequest request) {
         long startNanos = environment.getNanos();
         NodeId worker = request.prefersTail() ? environment.getNodeId() : selectWorker(request.getChannel());
+        if (readerId.getCount() > 1 && !request.prefersTail()) {
+            withdrawFromPreviousWorker(request.getChannel(), worker);
+        }
         var method = request.prefersTail() ? ScanMethods.READ_TAIL : ScanMethods.READ_CHUNK;
         return callWorker(worker, method, new ReadRequest(readerId, request)).thenApply(digest -> {
             if (digest.isPresent()) {
@@ -111,6 +117,15 @@ public final class ScanClient {
                 recordFailure(worker, failure, callTimeout);
             }
         });
+    }
+
+    /** The stream's other shards would otherwise wait for this one at the previous worker, for seconds after each change. */
+    private synchronized void withdrawFromPreviousWorker(int channel, NodeId worker) {
+        NodeId previous = workersByChannel.put(channel, worker);
+        if (previous != null && !previous.equals(worker)) {
+            Futures.ignoreResult(environment.callNode(
+                    previous, ScanMethods.READ_ROWS, RowsRequest.createWithdrawal(readerId, channel), timeout));
+        }
     }
 
     private CompletableFuture<Bytes> readRows(ChunkDigest digest, BitSet selection, boolean isLast) {

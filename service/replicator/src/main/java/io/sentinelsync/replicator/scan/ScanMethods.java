@@ -64,6 +64,17 @@ public final class ScanMethods {
      * @param isLast whether the worker discards the rows afterwards
      */
     public record RowsRequest(ShardId readerId, int channel, long readId, BitSet selection, boolean isLast) {
+        private static final long WITHDRAWAL_READ_ID = 0;
+
+        /** Returns a request that fetches nothing, and tells the worker to expect no further chunk request on {@code channel}. */
+        static RowsRequest createWithdrawal(ShardId readerId, int channel) {
+            return new RowsRequest(readerId, channel, WITHDRAWAL_READ_ID, new BitSet(), true);
+        }
+
+        boolean isWithdrawal() {
+            return readId == WITHDRAWAL_READ_ID && selection.isEmpty();
+        }
+
         private void writeTo(BinaryWriter writer) {
             writer.writeLong(readerId.value())
                     .writeVarLong(channel)

@@ -149,6 +149,14 @@ public final class ScanWorker {
     public synchronized CompletableFuture<Bytes> readRows(RowsRequest request) {
         Participant participant =
                 channels.getOrDefault(request.channel(), Map.of()).get(request.readerId());
+        if (participant != null && request.isWithdrawal()) {
+            // A waiting or reading participant belongs to a later request.
+            if (participant.phase == Phase.HOLDING || participant.phase == Phase.EXPECTED) {
+                removeParticipant(participant);
+                advanceChannel(request.channel());
+            }
+            return completedFuture(Bytes.EMPTY);
+        }
         EncodedChunk rows = participant == null || participant.readId != request.readId() ? null : participant.rows;
         if (participant == null || rows == null) {
             return failedFuture(new ServiceException(
