@@ -72,7 +72,7 @@ Each defect removes one part of an invariant. `ShardDefectTest` runs the scenari
 | The retained checkpoint is one shard's | S4 | 10 | P5 |
 | A recovery keeps the earlier records | S5 | 10 | P4 |
 
-Random faults alone found the second and the fourth in none of 60 and 30 seeds, so those two depend on their scenarios.
+Random faults alone found them in 1, 0, 30, 0, 14 and 1 of 30 seeds. The random test therefore keeps only the third and the fifth: its search for the last took 50 s.
 
 | Counterexample | Test |
 |---|---|

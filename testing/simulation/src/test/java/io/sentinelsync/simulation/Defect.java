@@ -52,7 +52,6 @@ enum Defect {
 
     boolean needsUnreportedChanges() {
         return this == ANSWER_WITHOUT_CATALOG_CHECK
-                || this == FIRST_SHARD_ANSWERS_ALONE
                 || this == CHECK_IGNORES_REFERENCE_KEYS
                 || this == UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS;
     }
@@ -62,7 +61,7 @@ enum Defect {
     }
 
     boolean needsShards() {
-        return compareTo(COMMON_CHECKPOINT_IS_MINIMUM) >= 0 && compareTo(RECOVERY_KEEPS_EARLIER_RECORDS) <= 0;
+        return this == COMMON_CHECKPOINT_IGNORES_REVISION || this == RETAINED_CHECKPOINT_IS_NOT_COMMON;
     }
 
     boolean needsSpools() {

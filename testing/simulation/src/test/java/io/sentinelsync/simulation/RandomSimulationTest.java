@@ -30,10 +30,8 @@ class RandomSimulationTest {
             .put(Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS, "P2: .*")
             .put(Defect.DAMAGE_IS_CONFIRMED_BY_STALE_READ, "P5: .* has no cause")
             .put(Defect.HEAD_IS_READ_FROM_FOLLOWER, "P4: a client receives .*")
-            .put(Defect.COMMON_CHECKPOINT_IS_MINIMUM, "P2: the common checkpointId.*")
             .put(Defect.COMMON_CHECKPOINT_IGNORES_REVISION, "P2: the common checkpointId.*")
             .put(Defect.RETAINED_CHECKPOINT_IS_NOT_COMMON, "P5: .* can no longer be read: .*")
-            .put(Defect.RECOVERY_KEEPS_EARLIER_RECORDS, "P4: .* after checkpointId=.*")
             .put(Defect.TOKEN_SAVED_BEFORE_EVENTS, "P[12]: .*")
             .put(Defect.EVENT_APPLIED_TWICE, "P1: .*")
             .put(Defect.MISSING_REMOVE, "P[12]: .*")
@@ -137,7 +135,7 @@ class RandomSimulationTest {
         }
     }
 
-    /** Random faults rarely undo a chunk's read, restore replaced rules or fall between the reads of a round, so the scenario tests have the defects that need that. */
+    /** Random faults rarely undo a chunk's read, restore replaced rules, make shards diverge or fall between the reads of a round, so the scenario tests have the defects that need that. */
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
@@ -147,7 +145,9 @@ class RandomSimulationTest {
                 "WORKER_REUSES_EARLIER_READ",
                 "GATEWAY_IGNORES_HOLD",
                 "RECOVERY_IGNORES_CLOCK",
+                "COMMON_CHECKPOINT_IS_MINIMUM",
                 "COMMON_CHECKPOINT_IGNORES_NONCE",
+                "RECOVERY_KEEPS_EARLIER_RECORDS",
                 "FIRST_SHARD_ANSWERS_ALONE",
                 "ROUND_IS_NOT_ORDERED",
                 "ROUND_SURVIVES_RECONNECTION",
