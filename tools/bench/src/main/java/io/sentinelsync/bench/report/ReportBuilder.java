@@ -197,9 +197,12 @@ public final class ReportBuilder {
                         action.status() == ActionOutcome.Status.RUN && nodeFaultNames.contains(action.action()))
                 .map(action -> {
                     double second = Math.floor(action.second());
+                    double lengthSeconds = action.action().equals(ActionKind.ROLLING_RESTART.getFormatName())
+                            ? Math.max(FAULT_WINDOW.end(), Math.ceil(action.durationSeconds()))
+                            : FAULT_WINDOW.end();
                     return createWindow(
                             action.action(),
-                            new Interval(second + FAULT_WINDOW.start(), second + FAULT_WINDOW.end()),
+                            new Interval(second + FAULT_WINDOW.start(), second + lengthSeconds),
                             action.targets());
                 });
     }

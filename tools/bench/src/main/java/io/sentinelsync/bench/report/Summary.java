@@ -17,7 +17,7 @@ import java.util.function.Function;
 /** Formats a report as text. */
 final class Summary {
     private static final int MAX_LIST_LENGTH = 10;
-    private static final String ROW = "%-46s %10s %9s %9s %9s %9s %9s";
+    private static final String ROW = "%-48s %10s %9s %9s %9s %9s %9s";
 
     private Summary() {}
 
@@ -38,7 +38,7 @@ final class Summary {
                             window.window().start(),
                             window.window().end()));
             window.metrics().forEach((name, statistics) -> {
-                if (isConfirmation(name) && !name.contains("/cohort/")) {
+                if (isConfirmation(name)) {
                     lines.add(formatRow("  " + name, statistics));
                 }
             });

@@ -146,6 +146,27 @@ class ReportBuilderTest {
                 .hasMessageContaining("one result for each of 2 machines");
     }
 
+    @Test
+    void printsEachCohortOfFailedAndOtherNodesAroundFault() {
+        actions.add(new ActionOutcome("crash", 5.2, 0, ActionOutcome.Status.RUN, List.of("node-2"), ""));
+        recordConfirmation("probe", "node-2", 6, 1500);
+        recordConfirmation("mobile", "node-2", 6, 3000);
+
+        assertThat(createReport().formatSummary().lines().dropWhile(line -> !line.startsWith("crash [node-2]")))
+                .map(line -> line.strip().replaceAll(" +(\\d+) .* (\\d+)$", " count=$1 max=$2"))
+                .contains(
+                        "confirmation_ms/cohort/probe count=151 max=1500",
+                        "confirmation_ms/failed_nodes/cohort/probe count=1 max=1500",
+                        "confirmation_ms/other_nodes/cohort/probe count=150 max=10");
+    }
+
+    @Test
+    void extendsWindowOfRollingRestartToItsEnd() {
+        actions.add(new ActionOutcome("rolling_restart", 5.2, 39.5, ActionOutcome.Status.RUN, List.of("node-1"), ""));
+
+        assertThat(createReport().windows()).extracting("window").containsExactly(new Interval(4, 45));
+    }
+
     private void recordConfirmation(String cohort, String node, int second, double latencyMillis) {
         int tablet = IntStream.range(0, 40)
                 .filter(index -> fleet.getCohort(index).name().equals(cohort))

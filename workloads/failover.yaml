@@ -1,0 +1,153 @@
+# Format: ../docs/workloads.md
+schema_version: 1
+name: failover
+description: The peak behind the load balancer, with a large global bucket, huge documents and short sessions, while one node after another fails.
+seed: 131
+warmup_s: 30
+duration_s: 230
+drain_s: 60
+
+service: {nodes: 12, cores_per_node: 8, memory_gib_per_node: 32}
+
+source:
+  nodes: 3
+  replicas: 3
+  write_latency_ms: {distribution: lognormal, mean: 3, sigma: 0.3, max: 30}
+  delivery_delay_ms: {distribution: lognormal, mean: 3, sigma: 0.4, max: 30}
+  document_write_limit_per_s: 500
+  retention_s: 3600
+  retention_bytes: 400000000
+  snapshot_read_mb_s: 800
+  empty_batch_token: false
+
+topology:
+  tablets: 400000
+  region_count: 400
+  region_weights: [12, 8, 7, 6, 6, 5, 5, 5, 5, 5, 4, 4, 4, 4, 4, 4, 3, 3, 3, 3]
+  crew_size: {distribution: uniform, min: 3, max: 15}
+
+collections:
+- name: work_orders
+  scope: own
+  documents_per_owner: 3
+  size_bytes: {distribution: lognormal, mean: 1500, sigma: 0.6, max: 64000}
+  compression_ratio: 2.2
+  fields: {status: string, priority: int, due: timestamp, location: object, notes: text}
+- name: tasks
+  scope: own
+  documents_per_owner: 6
+  size_bytes: {distribution: lognormal, mean: 700, sigma: 0.4, max: 8000}
+  compression_ratio: 2.2
+  fields: {done: bool, readings: array, notes: text}
+- name: shifts
+  scope: crew
+  documents_per_owner: 8
+  size_bytes: {distribution: lognormal, mean: 600, sigma: 0.3, max: 4000}
+  compression_ratio: 2.2
+  fields: {start: timestamp, van: string, notes: text}
+- name: sites
+  scope: region
+  documents_per_owner: 50
+  size_bytes: {distribution: lognormal, mean: 1200, sigma: 0.6, max: 32000}
+  compression_ratio: 2.2
+  fields: {location: object, notes: text}
+- name: manuals
+  scope: global
+  documents_per_owner: 5000
+  size_bytes: 400
+  compression_ratio: 2.2
+  fields: {title: string, content: text}
+- name: drawings
+  scope: crew
+  documents_per_owner: 1
+  size_bytes:
+    distribution: mixture
+    components:
+    - {weight: 0.998, value: 2000}
+    # In Base64, a larger image would exceed the size limit of a row.
+    - {weight: 0.002, value: {distribution: uniform, min: 2000000, max: 11000000}}
+  compression_ratio: 1
+  fields: {revision: int, image: binary}
+- name: telemetry
+  scope: none
+  documents_per_owner: 2
+  size_bytes: 400
+  compression_ratio: 2.2
+  fields: {measured: timestamp, content: text}
+
+streams:
+- &north {name: north, regions: [0, 0.1], cohorts: [probe, mobile], collections: &field [work_orders, tasks, shifts, sites, manuals, drawings]}
+- {<<: *north, name: north_v2, rules_version: 2, replaces: north, omit_fields: [work_orders.priority]}
+- &south {name: south, regions: [0.1, 0.25], cohorts: [probe, mobile], collections: *field}
+- {<<: *south, name: south_v2, rules_version: 2, replaces: south, omit_fields: [work_orders.priority]}
+- {name: east, regions: [0.25, 0.4], cohorts: [probe, mobile], collections: *field}
+- {name: west, regions: [0.4, 0.6], cohorts: [probe, mobile], collections: *field}
+- {name: central, regions: [0.6, 0.8], cohorts: [probe, mobile], collections: *field}
+- {name: coastal, regions: [0.8, 1], cohorts: [probe, mobile], collections: *field}
+- {name: supervisor, cohorts: [supervisor], collections: [work_orders, shifts]}
+- {name: supervisor_v2, rules_version: 2, replaces: supervisor, cohorts: [supervisor], collections: [work_orders, shifts, sites]}
+- {name: inspector, cohorts: [inspector], collections: [tasks, sites]}
+- {name: kiosk, cohorts: [kiosk], collections: [manuals]}
+
+links:
+  datacenter: {round_trip_ms: 0.5, jitter_ms: 0, down_kbit_s: 1000000, up_kbit_s: 1000000}
+  lte: {round_trip_ms: 60, jitter_ms: 30, down_kbit_s: 10000, up_kbit_s: 3000}
+
+client: {sdk_retry_delay_ms: 200, load_balancer: true, duplicate_request_probability: 0.001}
+
+cohorts:
+- {name: probe, fraction: 0.3, link: datacenter}
+- name: mobile
+  fraction: 0.6
+  link: lte
+  online_s: {distribution: exponential, mean: 300}
+  offline_s: {distribution: exponential, mean: 5}
+- {name: supervisor, fraction: 0.05, link: datacenter, subscribed_crews: 5}
+- {name: inspector, fraction: 0.04, link: lte}
+- {name: kiosk, fraction: 0.01, link: datacenter}
+
+writers:
+- name: dispatch
+  collection: work_orders
+  rate: [[0, 12000]]
+  operations: {insert: 0.1, update: 0.75, delete: 0.1, move: 0.05}
+  owner_skew: {model: zipf, exponent: 0.6}
+  key_skew: {model: zipf, exponent: 1.0}
+- name: progress
+  collection: tasks
+  rate: [[0, 12000]]
+  operations: {insert: 0.1, update: 0.8, delete: 0.1}
+  owner_skew: {model: zipf, exponent: 0.6}
+  key_skew: {model: latest, exponent: 1.0}
+- {name: planning, collection: shifts, rate: [[0, 4000]], owner_skew: {model: zipf, exponent: 0.6}}
+- {name: surveys, collection: sites, rate: [[0, 17]]}
+- {name: drafting, collection: drawings, rate: [[0, 20]]}
+- {name: sensors, collection: telemetry, rate: [[0, 1150]], operations: {insert: 1}}
+
+edits:
+- name: technicians
+  cohorts: [probe, mobile]
+  rate: [[0, 833]]
+  collection_weights: {work_orders: 0.5, tasks: 0.5}
+
+faults:
+- {at_s: 5, action: destroy_node, target: most_connections, restart_after_s: 15}
+- {at_s: 55, action: power_loss, target: sentinel_writer, restart_after_s: 15}
+- {at_s: 95, action: pause, target: "replicator_of:west", duration_s: 8}
+- {at_s: 120, action: crash, target: most_connections, restart_after_s: 5}
+- {at_s: 150, action: rolling_restart, over_s: 75}
+
+pass_criteria:
+  limits:
+  - {metric: confirmation_ms, statistic: p99, at_most: 1200, cohorts: [probe], windows_s: [[4, 19], [54, 69], [94, 109], [119, 134]]}
+  # The destroyed node's replacement fills.
+  - {metric: confirmation_ms, statistic: p99, at_most: 100, cohorts: [probe], windows_s: [[20, 50]]}
+  - {metric: confirmation_ms, statistic: p99, at_most: 150, cohorts: [probe], windows_s: [[150, 230]]}
+  - {metric: full_downloads, statistic: total, at_most: 0}
+  - {metric: unplanned_restarts, statistic: total, at_most: 0}
+
+scale_down:
+  factor: 0.1
+  service: {nodes: 5, cores_per_node: 2, memory_gib_per_node: 8}
+  source_cores: 8
+  generator_cores: 12
