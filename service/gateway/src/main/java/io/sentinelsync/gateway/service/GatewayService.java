@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.cluster.metadata.Metadata;
@@ -20,6 +21,7 @@ import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.sync.BucketBudget;
 import io.sentinelsync.gateway.sync.BucketResolver;
+import io.sentinelsync.gateway.sync.ConnectBudget;
 import io.sentinelsync.gateway.sync.PageCache;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
@@ -53,6 +55,12 @@ import java.util.function.Function;
 
 /** A node's client endpoint. It follows the rule sets in metadata. Thread-safe; only start and close block. */
 public final class GatewayService implements AutoCloseable {
+    /**
+     * A busy event loop polls for I/O only after a slice of each kind of work. With Netty's default of 16, a checkpoint
+     * request on a new socket would wait in the listen queue behind a failed node's clients, or overflow it.
+     */
+    private static final int MAX_ACCEPTS_PER_POLL = 128;
+
     private final ClusterClient cluster;
     private final MeterRegistry meters;
     private final GatewayThreads threads;
@@ -98,6 +106,7 @@ public final class GatewayService implements AutoCloseable {
                 settings.limits(),
                 new SendBudget(maxBufferedBytes),
                 new BucketBudget(settings.limits()),
+                new ConnectBudget(Runtime.getRuntime().availableProcessors()),
                 new PageCache(maxBufferedBytes / 2),
                 new FailureCounter(
                         meters,
@@ -146,6 +155,10 @@ public final class GatewayService implements AutoCloseable {
         // A client that connected before this would receive RULE_SET_NOT_FOUND.
         follower.applyMetadata();
         serverChannel = Transports.bindServer(threads.eventLoops, settings.listen(), initializer::initializeChannel);
+        serverChannel
+                .config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
         address = new Address(settings.listen().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
 
         subscription = cluster.metadata().subscribe(unused -> follower.applyMetadata());
@@ -255,7 +268,8 @@ public final class GatewayService implements AutoCloseable {
 
     private void onTimer() {
         environment.bucketBudget().onTimer();
-        // The first actor can take the tick's whole work budget, so the order varies.
+        environment.connectBudget().onTimer();
+        // The first actor can take the tick's whole budgets, so the order varies.
         List<RuleSetActor> shuffledActors = new ArrayList<>(actors.values());
         Collections.shuffle(shuffledActors);
         shuffledActors.forEach(RuleSetActor::onTimer);

@@ -56,7 +56,8 @@ public final class RuleSetActor {
     private final StreamRouter router;
     private final CheckpointRequests requests;
     private final AdmissionBounds admissionBounds;
-    private final ConnectPacer connectPacer = new ConnectPacer();
+    private final ConnectPacer connectPacer;
+    private final RecentAnswers recentAnswers = new RecentAnswers();
     private final LargeResolutions largeResolutions;
     private final UserRateLimiter rateLimiter;
     private final UserWorkLimiter workLimiter;
@@ -99,6 +100,7 @@ public final class RuleSetActor {
         this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
         this.requests = new CheckpointRequests(environment, scheduler, router);
         this.admissionBounds = new AdmissionBounds(environment, scheduler, router, requests);
+        this.connectPacer = new ConnectPacer(environment.connectBudget());
         this.largeResolutions = new LargeResolutions(environment, scheduler);
         this.workLimiter = new UserWorkLimiter(environment.limits().maxWorkPerUserPerSecond());
         this.rateLimiter = new UserRateLimiter(
@@ -226,6 +228,7 @@ public final class RuleSetActor {
             }
             closeSessionsIfRefused();
             connectPacer.onTick();
+            recentAnswers.onTick();
             router.onTick();
             admissionBounds.onTick(environment.nanoClock().getAsLong());
             requests.onTick(environment.nanoClock().getAsLong());
@@ -327,6 +330,7 @@ public final class RuleSetActor {
 
     void removeSession(Session session) {
         sessionsByUser.remove(session.getUserKey(), session);
+        connectPacer.removeSession(session);
         largeResolutions.removeSession(session);
         opIdsAboveHead.remove(session);
     }
@@ -379,7 +383,17 @@ public final class RuleSetActor {
         }
         session.reserveMemory(0);
         userSessions.add(session);
-        return connectPacer.awaitStart(session);
+        CompletableFuture<Void> start = connectPacer.awaitStart(session);
+        long answeredCheckpointId = recentAnswers.getCheckpointId(session.getUserKey());
+        if (answeredCheckpointId > 0) {
+            confirmCheckpoint(session, answeredCheckpointId);
+        }
+        return start;
+    }
+
+    private void confirmCheckpoint(Session session, long checkpointId) {
+        session.confirmCheckpoint(checkpointId);
+        connectPacer.expediteSession(session);
     }
 
     /**
@@ -434,8 +448,9 @@ public final class RuleSetActor {
                 if (sessionsByUser.containsKey(request.userKey())) {
                     sessionsByUser
                             .get(request.userKey())
-                            .forEach(session -> session.confirmCheckpoint(request.checkpointId()));
+                            .forEach(session -> confirmCheckpoint(session, request.checkpointId()));
                 }
+                recentAnswers.addRequest(request);
                 requests.observeRequest(view.getStreamId(), request);
                 router.getCutoverRequests().observeRequest(view, request);
             }

@@ -39,5 +39,6 @@ public record SyncEnvironment(
         GatewayLimits limits,
         SendBudget sendBudget,
         BucketBudget bucketBudget,
+        ConnectBudget connectBudget,
         PageCache pageCache,
         Consumer<Throwable> readFailureListener) {}

@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs two gateways' actors against a {@link ModelCluster} on one thread, with seeded delays and a virtual clock. */
 final class Simulation {
+    /** With this many cores, the budget allows each actor its largest batch. */
+    private static final int DEFAULT_CORE_COUNT = 20;
+
     private record Task(long dueMillis, long sequence, Runnable action) {}
 
     final Random random;
@@ -29,6 +32,7 @@ final class Simulation {
     final ModelStream firstStream;
     final SendBudget sendBudget = new SendBudget(1 << 20);
     final BucketBudget bucketBudget;
+    final ConnectBudget connectBudget;
     final List<RuleSetActor> actors = new ArrayList<>();
     /** The time that a worker takes for a large bucket resolution. */
     long resolutionMillis = 5;
@@ -43,6 +47,11 @@ final class Simulation {
     }
 
     Simulation(long seed, GatewayLimits limits) {
+        this(seed, limits, DEFAULT_CORE_COUNT);
+    }
+
+    Simulation(long seed, GatewayLimits limits, int coreCount) {
+        connectBudget = new ConnectBudget(coreCount);
         bucketBudget = new BucketBudget(limits);
         random = new Random(seed);
         cluster = new ModelCluster(
@@ -66,6 +75,7 @@ final class Simulation {
                     limits,
                     sendBudget,
                     bucketBudget,
+                    connectBudget,
                     new PageCache(1 << 20),
                     failure -> {});
             var actor = RuleSetActor.start(
@@ -130,6 +140,7 @@ final class Simulation {
 
     private void tickActors() {
         bucketBudget.onTimer();
+        connectBudget.onTimer();
         actors.forEach(RuleSetActor::onTimer);
         scheduleTask(RuleSetActor.TICK_INTERVAL.toMillis(), this::tickActors);
     }
