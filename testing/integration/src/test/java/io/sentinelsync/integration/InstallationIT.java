@@ -133,12 +133,7 @@ class InstallationIT {
     @BeforeEach
     void connectToEveryNode() {
         waitUntilNodesAreReady();
-        loadBalancer = new LoadBalancer(
-                relayedNodes,
-                new TlsFiles(
-                        directory.resolve("tls/sync-0.crt"),
-                        directory.resolve("tls/sync-0.key"),
-                        directory.resolve("tls/ca.crt")));
+        loadBalancer = startLoadBalancer(relayedNodes);
         await().atMost(TIMEOUT).until(() -> {
             openStream();
             return streams.stream().map(SyncStream::node).distinct().count() == ALL_NODES.size();
@@ -245,6 +240,21 @@ class InstallationIT {
         }
     }
 
+    /** A TLS handshake waits behind those of a failed node's other clients, at every node. */
+    @Test
+    void acceptsClientWhileAllHandshakesAreSlow() throws Exception {
+        List<ServiceNode> slowNodes = new ArrayList<>();
+        for (ServiceNode node : relayedNodes) {
+            var relay = new DelayRelay(URI.create(node.syncUrl()).getPort(), () -> Duration.ofMillis(400));
+            resources.register(relay::close);
+            slowNodes.add(new ServiceNode(node.id(), 0, "", "https://127.0.0.1:" + relay.getPort(), node.adminUrl()));
+        }
+        stopLoadBalancer();
+        loadBalancer = startLoadBalancer(slowNodes);
+
+        checkStreamsContinue(List.of(openStream()));
+    }
+
     /** A node has no clients after its restart, and would be overloaded by all clients of the next node that fails. */
     @Test
     void spreadsReconnectingClientsWhileOneNodeHasNone() throws Exception {
@@ -338,6 +348,15 @@ class InstallationIT {
 
         assertThatThrownBy(() -> viewer.deleteRuleSet("default")).hasMessageContaining("allows only GET");
         assertThat(viewer.getStatus().path("streams")).hasSize(1);
+    }
+
+    private LoadBalancer startLoadBalancer(List<ServiceNode> nodes) {
+        return new LoadBalancer(
+                nodes,
+                new TlsFiles(
+                        directory.resolve("tls/sync-0.crt"),
+                        directory.resolve("tls/sync-0.key"),
+                        directory.resolve("tls/ca.crt")));
     }
 
     private String startJwksServer() throws IOException, JOSEException {
