@@ -24,3 +24,23 @@ Two conclusions from reading the code:
 
 - Batching `feed.getState` for each peer does not help a large cluster, where a peer is a member of one stream. The reply to `feed.readPartitions` could say whether its member is current, so that a storage node probes only after a reply that says otherwise.
 - Sharing `ingest.awaitHead` within a node has the same limit. The spools already exchange their heads, so a read's reply could name a reader that is ahead. A stream then needs to ask only when its spool is silent.
+
+## After shared spool reads
+
+Commit 181a1966, with `peak.yaml --scale-down` on a quiet machine, 50 s after the load began. The service took 3.42 cores, with 22,500 wake-ups and 5,300 messages a second on 1,161 threads.
+
+| Threads | Cores | What they do, as a share of the service's samples |
+|---|---|---|
+| RPC loops | 0.60 | Handlers 7%, `send` 4%, `epoll` 2% |
+| Ratis | About 0.45 | 1,180 appends a second; not broken down |
+| Ingest and the readers' cursors | 0.49 | The driver's `getMore` 7% |
+| The leaders' fetch threads | 0.42 | Row compression 3.5%, index reads 3%, the protocol 4% |
+| Storage and RocksDB | 0.41 | Applying 3%, compacting buckets 3% |
+| The JIT compiler | 0.38 | |
+| Gateways | 0.36 | Encoding and writing lines 7% |
+
+The most frequent messages were `raft.append` (1,180), `feed.push` (740), `sentinel.reportRound` (620), `feed.getState` (580), `ingest.pollReads` (550), `replicator.getStatus` (300, for the benchmark's polls) and `feed.reportFlush` (280).
+Earlier builds, with 2,500 more ingest messages a second, took 3.5 to 3.9 cores in other series. So the remaining polls are probably worth about 0.1, and **removing timers will not reach the aim of 2.0 cores.** Each of the twelve streams
+commits about 50 entries a second. Fewer entries, or one log for several streams, are what is left to try.
+
+The fan-out now runs on a shared pool, and an idle feed's timers wake no thread. That build was profiled here; its own gain was not measured.

@@ -57,8 +57,18 @@ The listing only has to follow the key queries, so it now runs beside the bump. 
 A leader holds a batch until the report of its last bump with requests has arrived, so `RoundTracker` sees the same sequence as before. Letting the protocol accept a late result instead would have
 published that bump's checkpoint before a report of a dropped collection.
 
-A build that ignored the listing's result bounded the gain, in one pair of runs on a busy machine: a median of 16.0 ms against 18.9, and a mean of 5.6 ms against 8.7 for the stage `round`.
-The cost is one message for each bump and node with a leader. The wait of 50 ms is about the p99 of a whole round on a busy machine, and is not tuned.
+On a quiet machine, with `peak.yaml --scale-down` and two builds that differed only in whether the bump waits for the listing, alternately:
+
+| The bump | p50, ms | p99, ms | Stage `round`, mean |
+|---|---|---|---|
+| Waits | 25.2; 26.2; 22.8 | 44; 50; 45 | 11.8; 12.8; 9.7 |
+| Does not wait | 21.1; 22.8; 21.6 | 41; 39; 35 | 8.7; 9.3; 9.0 |
+
+Four of those runs had a profiler attached. An earlier series against the previous commit showed no gain: medians of 30.2, 30.2 and 24.7 ms against 27.0, 32.6 and 24.8, on a contended host, and 0.3 to 0.8 cores more.
+The reports are 600 messages a second there, a ninth of all. Their cost was not measured alone. The wait of 50 ms is about the p99 of a whole round on a busy machine, and is not tuned.
+
+**What remains.** The listing takes 3 ms, and the key query 6.5 to 9 ms for seven collections, probably because the simulator reads a union's collections one after another. That is the largest stage of a confirmation.
+Parallel queries would shorten it on the simulator and multiply the commands on a real engine, whose cost for a union nobody has measured, so they were not built.
 
 ## Tests
 
