@@ -213,6 +213,16 @@ final class ShardRounds {
                     && rejection.getResponse().isDocument("raw")) {
                 return rejection.getResponse();
             }
+            if (DriverErrors.hasServerCode(e, DriverErrors.MAX_TIME_EXPIRED)) {
+                // The driver discards the reply that names the source shard.
+                throw findOutage()
+                        .orElseGet(() -> new SourceException(
+                                SourceError.SOURCE_TIMEOUT,
+                                "A source shard did not acknowledge the no-op of a round within timeoutMillis=%d."
+                                        .formatted(timeout.toMillis()),
+                                "if this lasts longer than a failover, run `status` or `doctor`, which name it.",
+                                e.getCause()));
+            }
             throw SourcePrivileges.translateDenial(e);
         }
     }

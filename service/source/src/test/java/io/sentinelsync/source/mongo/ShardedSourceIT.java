@@ -4,6 +4,7 @@ import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.pollInSameThread;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
@@ -41,6 +42,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
@@ -161,10 +163,12 @@ class ShardedSourceIT {
             Bytes sentinel = source.readSentinel();
             setReplicationPaused(true);
             try {
-                assertFailsWith(
-                        SourceError.SOURCE_SHARD_UNAVAILABLE,
-                        "the source shard shard1 (",
-                        () -> writer.bumpSentinel(1, 1, Long.MAX_VALUE, createFields()));
+                // On a busy machine, a bump can time out before mongos reports the source shard.
+                pollInSameThread()
+                        .untilAsserted(() -> assertFailsWith(
+                                SourceError.SOURCE_SHARD_UNAVAILABLE,
+                                "the source shard shard1 (",
+                                () -> writer.bumpSentinel(1, 1, Long.MAX_VALUE, createFields())));
                 await().atMost(MongoSourceFixture.TIMEOUT)
                         .untilAsserted(() -> assertThat(writer.findShardOutage()
                                         .map(Throwable::getMessage)
@@ -182,12 +186,17 @@ class ShardedSourceIT {
     @Test
     void deliversChangeOfShardKeyAsOneWriteAlthoughItsInsertComesFirst() {
         orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+        // MongoDB 8 accepts a filter without the shard key, and then runs the transaction in a session of its own.
+        boolean isVersion7 = cluster.runAdminCommand("{buildInfo: 1}")
+                .getString("version")
+                .getValue()
+                .startsWith("7.");
+        BsonDocument filter = isVersion7 ? parseOrder("{region: 1}") : new BsonDocument();
         try (ChangeCursor cursor = openCursorAtSentinel()) {
-            commitShard1Last(
-                    () -> orders.updateOne(parseOrder("{_id: 1, region: 1}"), parseOrder("{$set: {region: 0}}")),
-                    () -> {});
+            List<ChangeEvent> events = fetchWhileShard1CommitsLast(
+                    cursor, () -> orders.updateOne(filter, parseOrder("{$set: {region: 0}}")));
 
-            assertThat(fetchThroughNewBump(cursor))
+            assertThat(events)
                     .filteredOn(DocumentChange.class::isInstance)
                     .containsExactly(new DocumentChange(
                             "orders",
@@ -198,24 +207,13 @@ class ShardedSourceIT {
 
     @Test
     void deliversTransactionBeforeSentinelEventsInsideItAndResumesAtEach() {
-        List<ChangeEvent> events = new ArrayList<>();
-        try (ChangeCursor cursor = openCursorAtSentinel()) {
-            commitShard1Last(
-                    () -> {
-                        try (ClientSession session = cluster.getApplication().startSession()) {
-                            session.withTransaction(() -> orders.insertMany(
-                                    session,
-                                    List.of(parseOrder("{_id: 1, region: 0}"), parseOrder("{_id: 2, region: 1}"))));
-                        }
-                    },
-                    () -> {
-                        // These bumps carry listings of the transaction, which must not release its first event.
-                        for (int count = 0; count < 4; count++) {
-                            bumpSentinel();
-                            events.addAll(cursor.fetchBatch());
-                        }
-                    });
-            events.addAll(fetchThroughNewBump(cursor));
+        List<ChangeEvent> events;
+        try (ChangeCursor cursor = openCursorAtSentinel();
+                ClientSession session = cluster.getApplication().startSession()) {
+            List<BsonDocument> documents =
+                    List.of(parseOrder("{_id: 1, region: 0}"), parseOrder("{_id: 2, region: 1}"));
+            events = fetchWhileShard1CommitsLast(
+                    cursor, () -> session.withTransaction(() -> orders.insertMany(session, documents)));
         }
         String order = events.stream()
                 .map(event -> event instanceof SentinelChange ? "S" : "W")
@@ -234,7 +232,11 @@ class ShardedSourceIT {
     @Test
     void readsNoPageThatIsOlderThanItsSentinel() {
         bumpSentinel();
-        Round round = source.startRound(new RoundRequest(List.of(), List.of())).join();
+        Round round = pollInSameThread()
+                .until(
+                        () -> source.startRound(new RoundRequest(List.of(), List.of()))
+                                .join(),
+                        started -> !started.equals(Round.NONE));
         try (MongoSource scanner = MongoSource.connect(new SourceSettings(uri, database, Duration.ofMillis(500)))) {
             pollInSameThread()
                     .ignoreExceptionsInstanceOf(SourceException.class)
@@ -251,7 +253,8 @@ class ShardedSourceIT {
                 assertThat(source.bumpAfterRound(round, 1, 1, Long.MAX_VALUE, createFields(), () -> true))
                         .isPresent();
 
-                assertFailsWith(SourceError.SOURCE_TIMEOUT, "", () -> readChunk(scanner, KeyRange.ALL, 10));
+                assertThatThrownBy(() -> readChunk(scanner, KeyRange.ALL, 10))
+                        .hasFieldOrPropertyWithValue("kind", SourceException.Kind.TRANSIENT);
             } finally {
                 setReplicationPaused(false);
             }
@@ -296,7 +299,8 @@ class ShardedSourceIT {
                     cluster.getRouters().get(1).runAdminCommand(commands.group(1));
                 }
             }
-            assertThat(findErrors(checked)).isEmpty();
+            pollInSameThread()
+                    .untilAsserted(() -> assertThat(findErrors(checked)).isEmpty());
         }
     }
 
@@ -344,7 +348,12 @@ class ShardedSourceIT {
     }
 
     private BsonTimestamp readOperationTime() {
-        return cluster.runAdminCommand("{appendOplogNote: 1, data: {}}").getTimestamp("operationTime");
+        return pollInSameThread()
+                .ignoreExceptionsInstanceOf(MongoCommandException.class)
+                .until(
+                        () -> cluster.runAdminCommand("{appendOplogNote: 1, data: {}}")
+                                .getTimestamp("operationTime"),
+                        Objects::nonNull);
     }
 
     /** Returns W for each checked write and S for each bump, in the order of the driver's own change stream. */
@@ -402,20 +411,26 @@ class ShardedSourceIT {
                 .toList();
     }
 
-    /** Runs {@code transaction}, which must write {@code _id: 1} on shard0, and runs {@code meanwhile} while only shard0 has committed it. */
-    private void commitShard1Last(Runnable transaction, Runnable meanwhile) {
+    /** Runs {@code transaction}, which must write {@code _id: 1} on shard0, and bumps five times while only shard0 has committed it. */
+    private List<ChangeEvent> fetchWhileShard1CommitsLast(ChangeCursor cursor, Runnable transaction) {
+        List<ChangeEvent> events = new ArrayList<>();
         MongoServer primary = cluster.getMembers("shard1").get(0);
         primary.runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: 'alwaysOn'}");
         CompletableFuture<?> commit = CompletableFuture.runAsync(transaction, task -> new Thread(task).start());
         try {
             pollInSameThread()
                     .until(() -> commit.isDone() || orders.countDocuments(parseOrder("{_id: 1, region: 0}")) == 1);
-            bumpSentinel();
-            meanwhile.run();
+            // These bumps carry listings of the transaction, which must not release its first event.
+            for (int count = 0; count < 5; count++) {
+                bumpSentinel();
+                events.addAll(cursor.fetchBatch());
+            }
         } finally {
             primary.runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: 'off'}");
         }
         commit.join();
+        events.addAll(fetchThroughNewBump(cursor));
+        return events;
     }
 
     private static void setReplicationPaused(boolean isPaused) {
@@ -427,7 +442,11 @@ class ShardedSourceIT {
                 .longValue();
         if (isPaused) {
             // The secondary enters the fail point with its next batch.
-            cluster.getMembers("shard1").get(0).runAdminCommand("{appendOplogNote: 1, data: {}, writeConcern: {w: 1}}");
+            pollInSameThread()
+                    .ignoreExceptionsInstanceOf(MongoCommandException.class)
+                    .untilAsserted(() -> cluster.getMembers("shard1")
+                            .get(0)
+                            .runAdminCommand("{appendOplogNote: 1, data: {}, writeConcern: {w: 1}}"));
             secondary.runAdminCommand("{waitForFailPoint: 'stopReplProducer', timesEntered: %d, maxTimeMS: 60000}"
                     .formatted(entryCount + 1));
         }

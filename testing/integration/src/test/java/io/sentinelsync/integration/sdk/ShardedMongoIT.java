@@ -103,7 +103,8 @@ class ShardedMongoIT {
                                 .required("resnapshotCount")
                                 .asLong())
                         .isZero();
-                reshardCollections();
+                reshardCollection();
+                checkStallOnDuplicateId();
                 checkOutageInStatus();
 
                 isStopped = true;
@@ -153,12 +154,25 @@ class ShardedMongoIT {
         waitForProgress();
     }
 
-    private void reshardCollections() {
+    private void reshardCollection() {
         source.runAdminCommand("""
                 {reshardCollection: '%s.work_orders', key: {_id: 1}, _presetReshardedChunks: [
                   {recipientShardId: 'shard0', min: {_id: {$minKey: 1}}, max: {_id: 'wo-1'}},
                   {recipientShardId: 'shard1', min: {_id: 'wo-1'}, max: {_id: {$maxKey: 1}}}]}
                 """.formatted(DATABASE));
+        waitForProgress();
+    }
+
+    private void checkStallOnDuplicateId() {
+        // The seeded document has no region, so it is on shard0.
+        BsonDocument duplicate = BsonDocument.parse("{_id: 'part-1', region: 1}");
+        getCollection("parts").insertOne(duplicate);
+        cluster.getAdmin()
+                .waitForStatus(
+                        TIMEOUT,
+                        status -> status.at("/streams/0/state").asText().equals("stalled")
+                                && status.at("/streams/0/reason").asText().contains("the same {\"_id\": \"part-1\"}"));
+        getCollection("parts").deleteOne(duplicate);
         waitForProgress();
     }
 
