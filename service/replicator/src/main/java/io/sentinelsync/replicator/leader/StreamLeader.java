@@ -293,6 +293,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
+    public boolean isSourceSharded() {
+        return context.source().isSharded();
+    }
+
+    @Override
     public boolean isRecoveryUnverified() {
         return log.isRecoveryUnverified();
     }

@@ -110,7 +110,7 @@ final class ChunkScheduler {
                     // The estimate stays with the keys before the tail.
                     offered = List.of(unbounded.withKeys(unbounded.keys(), 0));
                 }
-                scans.put(channel, new ChunkScan(++lastScanId, sentinel, offered));
+                scans.put(channel, new ChunkScan(++lastScanId, sentinel, offered, effects.isSourceSharded()));
                 effects.readChunk(
                         lastScanId,
                         new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, unbounded != null));

@@ -37,7 +37,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The replicator of one test node and the services that it needs, with a source connection that can be cut. */
 final class ReplicatorNode implements AutoCloseable {
     /** These send nothing to the source. */
-    private static final Set<String> LOCAL_METHODS = Set.of("getConnectionGeneration", "getClockOffset");
+    private static final Set<String> LOCAL_METHODS = Set.of("getConnectionGeneration", "getClockOffset", "isSharded");
 
     final ClusterNode member;
     final ReplicatorSettings settings;

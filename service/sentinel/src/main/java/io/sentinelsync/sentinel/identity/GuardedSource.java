@@ -47,7 +47,7 @@ public final class GuardedSource {
 
     private Runnable selectCheck(String methodName, Runnable defaultCheck) {
         return switch (methodName) {
-            case "close", "getConnectionGeneration", "equals", "hashCode", "toString" -> () -> {};
+            case "close", "getConnectionGeneration", "isSharded", "equals", "hashCode", "toString" -> () -> {};
             // These return no data, and checkSource must be able to report why no marker can be written.
             case "hasAdvanced", "listMembers", "getClockOffset", "checkSource" -> guard::throwIfRefused;
             case "readSentinel", "openSharedCursor", "writeMarker", "hasMarker", "deleteMarker" ->
