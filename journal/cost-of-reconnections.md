@@ -83,3 +83,72 @@ One run on the same machines had no node fault, and switched two experiments on 
   `-XX:ThreadPriorityPolicy=1`, but without privileges a thread keeps the nice value of the thread that created it. `SCHED_IDLE` might work better, and needs a native call.
 - **Different members for each stream** were not tried. With six machines, a failed node's leaders already land on two of the five others, and all five were saturated.
 - **Warm followers and a later return of leaders** were not tried. A return cost one stream about half a second, in `spool` (350 to 570 ms) and `evaluation` (80 to 280 ms). That affects under 1% of the confirmations with twelve streams, but all of them with one rule set.
+
+## On nodes of two cores
+
+### Problem and method
+
+With 0.5.0 on five nodes of two cores behind HAProxy, a destroyed node raised the p99 of all clients to 3 to 26 s, with up to 40,000 answers of 503.
+`workloads/failover.yaml` was written to repeat that. It ran twice on b2c0bcfe with `--scale-down`, on 16 cores of a machine that also ran builds: ten for the nodes, two for the source and four for the generator and HAProxy.
+
+| Clients on a data-centre link, 15 s around the fault; p99 in ms | All | The failed node's | The others | The source's write p99 |
+|---|---|---|---|---|
+| Destroyed node; nine simulator nodes, which saturated their cores; with a profiler | 3,342 | 4,127 | 2,834 | 194 |
+| Destroyed node; one simulator node | 1,909 | 2,846 | 403 | 27 |
+| Power loss of the sentinel writer's node, in the same run | 1,614 | 2,814 | 436 | 27 |
+| The 30 s after the replacement starts, in the same run | 251 | | | 27 |
+
+**Neither run had a 503 or a wait above 6 s.** The second had 11 violations, all for one document. Its binary field exceeded the size limit of a row in Base64, so the stream rejected it and listed it in its status, as documented.
+The workload's largest image now has 11 MB instead of 15. No run with that size has finished.
+
+### Attribution
+
+A profile of 3.5 s of the first run's reconnections, less one of 3.5 s after them, gave about 620 µs for each of 7,900 reconnections.
+
+| Threads | µs | Largest parts, in the profile of the reconnections alone |
+|---|---|---|
+| Gateway | 250 | The token 40, resolving buckets 22, sending storage reads 15, accepting 15 |
+| Storage reads | About 160 | RocksDB's reads of bucket heads 100, seeks for the rows of lookups 45 |
+| Garbage collection | 70 | |
+| RPC event loops | 50 | |
+
+The profile is flat, and the C2 compiler took 1.2 to 1.3 cores with or without reconnections. With about one idle core on each survivor, the reconnections need 1.2 s or more, during which
+the RPC threads waited four to five times as long as they ran. Detection takes 1 to 1.2 s and the retry delay 0.2 s, so a queue in arrival order cannot reach a p99 of 1.2 s.
+But only about 25 of the 7,900 clients wait for a confirmation, of all cohorts together.
+
+In the second run, the largest delay after the replacement's start was 648 ms, in `spool` and `evaluation`. It was probably the return of a leader to the node that had compiled nothing.
+
+### Changes
+
+| Change | Reason | Evidence |
+|---|---|---|
+| `ConnectBudget` starts 50 connects for each core and tick, over all rule sets | The earlier limit was 500 for each rule set, which no node of two cores can serve. 500 a second take 0.3 cores | `ConnectPacingTest` only |
+| A connect goes first if its user's checkpoint request was committed recently, at any gateway | A client's request and its new stream reach different nodes, but the feed lists every request | `ConnectPacingTest` only |
+| The gateway accepts 128 sockets for each poll instead of 16 | A busy event loop runs a slice of each kind of work between polls | None; it follows from the code |
+| HAProxy's `timeout connect` is 5 s instead of 300 ms | See below | The table below, and `InstallationIT` |
+
+**The first three are not measured under load.** Two runs with them did not finish within their time limit, at a load average of 100 to 200. A similar pacer [gained nothing](failures-at-peak.md#changes) at the peak;
+its limit applied to each rule set, and was too high. The price of the budget is that a reconnecting client without an edit can wait some seconds longer for its first checkpoint.
+With `checkpointMode: 'requests'` an SDK requests a checkpoint at every connect, so all connects are urgent and only the budget applies.
+
+### The connect timeout
+
+The benchmark's HAProxy has no TLS, but the shipped one has, and `timeout connect` includes the handshake. HAProxy 2.6.12 with one thread and three retries ran before a minimal Netty server with the gateway's TLS context and one
+handshake thread. The machine's load average was 60 to 135, so the absolute times are far above a quiet machine's, and HAProxy's own delay was not separated from the server's.
+
+| `timeout connect` | Served of a burst of 500 | Served of a burst of 2,000 |
+|---|---|---|
+| 300 ms | 0; 21 | 0 to 61 in eight bursts |
+| 1 s | 14 | 0; 47 |
+| 3 s | 500 | 50; 0 |
+| 5 s | 500 | 2,000; 2,000 |
+
+Once the queue exceeds the timeout, nearly every handshake is abandoned and repeated, and the rest get 503. A longer timeout only raises that threshold.
+It has a price: a connect to a node that has just lost power is closed with that node's other connections, instead of being repeated elsewhere after 0.3 s, and a silent client port delays a connect by 5 s.
+
+Wrong guess: that each reconnection was a full handshake. HAProxy already resumed 99% of its sessions, and setting ticket keys changed nothing.
+
+### Not tried
+
+- Subscribing to the buckets that a client reports while its lookups load, which would save one of two waits of up to 120 ms for storage.
+- A cheaper reconnection. No single part exceeds a sixth of it.
