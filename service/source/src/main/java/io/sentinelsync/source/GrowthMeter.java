@@ -13,7 +13,7 @@ public final class GrowthMeter {
     public static final Duration WINDOW = Duration.ofSeconds(3);
 
     /** Slow samples overstate a rate by up to a factor of 3, and an application's own rate varies too. */
-    private static final int MIN_LOAD_FACTOR = 4;
+    public static final int MIN_LOAD_FACTOR = 4;
 
     private record Sample(long count, long endNanos) {}
 

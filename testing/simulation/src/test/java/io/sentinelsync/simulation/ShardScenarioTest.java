@@ -73,6 +73,68 @@ class ShardScenarioTest {
     }
 
     @Test
+    void waitsForTheReloadOfACollectionThatOnlyAnotherShardHolds() {
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            source.putDocument(ORDERS, id, 1 << FIRST_OWNER, false);
+            source.putDocument(PARTS, id, 1 << SECOND_OWNER, false);
+        }
+        startStreamThatWaitsForReloads();
+        loop.runFor(Duration.ofSeconds(12));
+        List.of(ORDERS, PARTS).forEach(collection -> source.moveCollection(collection, null, true));
+
+        for (int count = 0; count < 120; count++) {
+            insertUnselectedOrder();
+            loop.runFor(Duration.ofMillis(60));
+        }
+
+        assertThat(getShard(SECOND_OWNER).getLeader().protocol.findReloadWait()).isNotNull();
+        assertWaitsEnd();
+    }
+
+    @Test
+    void addsTheRestoredKeysOfAllShardsWhenTheInsertRateShowsNoLoad() {
+        for (int id = 0; id < 80; id++) {
+            source.putDocument(ORDERS, id, 1 << id % 2, false);
+        }
+        startStreamThatWaitsForReloads();
+        for (int count = 0; count < 120; count++) {
+            insertUnselectedOrder();
+            loop.runFor(Duration.ofMillis(100));
+        }
+        source.moveCollection(ORDERS, null, true);
+
+        // The stream restores 12.5 keys a second, and each of two shards fewer than the 8 of a load.
+        for (int id = 0; id < 76; id++) {
+            source.putDocument(ORDERS, id, 1 << id % 2, false);
+            loop.runFor(Duration.ofMillis(80));
+        }
+
+        assertThat(getShard(FIRST_OWNER).getLeader().protocol.findReloadWait()).isNotNull();
+        assertThat(getShard(SECOND_OWNER).getLeader().protocol.findReloadWait()).isNotNull();
+        assertWaitsEnd();
+    }
+
+    private void startStreamThatWaitsForReloads() {
+        simulation.waitsForReloads = true;
+        startStream();
+    }
+
+    private void insertUnselectedOrder() {
+        source.deleteDocument(ORDERS, 99);
+        source.putDocument(ORDERS, 99, 0, false);
+    }
+
+    private void assertWaitsEnd() {
+        assertThat(loop.runUntil(
+                        () -> group.shards.stream()
+                                .allMatch(shard -> shard.getLeader().protocol.findReloadWait() == null),
+                        Duration.ofSeconds(8)))
+                .as("every shard has ended its wait")
+                .isTrue();
+        simulation.awaitConvergence();
+    }
+
+    @Test
     void logsNoRecordAtBumpsOfOtherRuleSets() {
         startStream();
         long checkpointId = group.checker.getCheckpointId();

@@ -17,6 +17,7 @@ import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,11 @@ final class CatalogMonitor {
     @Nullable
     Reason findReloadWait() {
         return reloads.findReason();
+    }
+
+    OptionalInt exchangeLoadScores(int otherShardsScore) {
+        reloads.observeOtherScores(otherShardsScore);
+        return reloads.findLoadScore();
     }
 
     /** Reports that the scanner has cleared the identities of some collections, so that the next poll plans their scans. */

@@ -19,6 +19,8 @@ final class CollectionReload {
         LOADING,
         /** A whole window has passed, and no load has begun. */
         UNLOADED,
+        /** A load has begun, and a whole window has passed without one. */
+        PAUSED,
         ENDED
     }
 
@@ -89,6 +91,11 @@ final class CollectionReload {
     /** Returns whether the inserts have had the rate of a load, which a few restored keys do not show. */
     boolean hasBeenLoading() {
         return hasBeenLoading;
+    }
+
+    /** Returns the restored keys per second as of the last sample, or 0 before a whole window has passed. */
+    double getRestoreRate() {
+        return restores.hasFullWindow() ? Math.max(0, restores.getGainPerSecond()) : 0;
     }
 
     String getIdentity() {
@@ -171,7 +178,7 @@ final class CollectionReload {
             return Verdict.ENDED;
         }
         if (inserts.hasFullWindow() && !isLoading) {
-            return hasBeenLoading ? Verdict.ENDED : Verdict.UNLOADED;
+            return hasBeenLoading ? Verdict.PAUSED : Verdict.UNLOADED;
         }
         return isLoading || hasProgress ? Verdict.LOADING : Verdict.UNDECIDED;
     }

@@ -20,6 +20,7 @@ import io.sentinelsync.stream.StreamState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * its release therefore plans a scan of all its keys, so the stream may skip its events until then.
  *
  * <p>Samples are taken when a barrier arrives. A cursor that lags or has failed therefore does not look like the end of a load.
+ *
+ * <p>A stream shard knows only its own keys, so it can miss a load that restores those of other shards. Each shard therefore reports a
+ * <i>load score</i> from its own evidence, and keeps waiting while the scores of all shards add up to {@link #LOAD_SCORE}.
  */
 final class ReloadWait {
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
@@ -43,6 +47,9 @@ final class ReloadWait {
 
     /** Drops of different collections, with no load between them, extend the wait to this at most. */
     private static final long MAX_IDLE_NANOS = SECONDS.toNanos(10);
+
+    /** The score of a shard that sees a load. Any other shard's score is its percentage of the rate of restored keys that is a load. */
+    private static final int LOAD_SCORE = 100;
 
     private static final long NO_BARRIER = Long.MAX_VALUE;
 
@@ -61,6 +68,10 @@ final class ReloadWait {
     private boolean isLoadReported;
     private long sampleBarrierIndex = NO_BARRIER;
     private long sampleRequestNanos;
+    private int otherShardsScore;
+
+    /** Empty until the samples of the current wait allow a decision. */
+    private OptionalInt ownScore = OptionalInt.empty();
 
     /** The collection whose repeated insert causes the next call of {@link #postponeScans}. */
     private @Nullable String restoredCollection;
@@ -207,6 +218,7 @@ final class ReloadWait {
         if (reloads.isEmpty() || !hasListedDrop()) {
             sampleBarrierIndex = NO_BARRIER;
             lastSampleNanos = null;
+            ownScore = OptionalInt.empty();
         } else if (barriers.isObserved(sampleBarrierIndex)) {
             sampleBarrierIndex = NO_BARRIER;
             return evaluateSample(nowNanos);
@@ -227,7 +239,12 @@ final class ReloadWait {
         idleNanos += elapsedNanos;
         isChanged = true;
         int previousCount = reloads.size();
-        reloads.entrySet().removeIf(entry -> hasEnded(entry.getKey(), entry.getValue(), nowNanos));
+        boolean isLoadingElsewhere = otherShardsScore > 0 && otherShardsScore + ownScore.orElse(0) >= LOAD_SCORE;
+        if (isLoadingElsewhere) {
+            idleNanos = 0;
+        }
+        ownScore = OptionalInt.empty();
+        reloads.entrySet().removeIf(entry -> hasEnded(entry.getKey(), entry.getValue(), isLoadingElsewhere, nowNanos));
         if (idleNanos >= MAX_IDLE_NANOS) {
             endWait("Collections have been dropped for waitSeconds=%d, and none was reloaded."
                     .formatted(NANOSECONDS.toSeconds(idleNanos)));
@@ -237,7 +254,7 @@ final class ReloadWait {
         return reloads.size() < previousCount;
     }
 
-    private boolean hasEnded(String collection, CollectionReload reload, long nowNanos) {
+    private boolean hasEnded(String collection, CollectionReload reload, boolean isLoadingElsewhere, long nowNanos) {
         if (reload.getPhase() == Phase.UNLISTED) {
             return false;
         }
@@ -245,6 +262,12 @@ final class ReloadWait {
             return true;
         }
         Verdict verdict = reload.addSample(sampleRequestNanos, nowNanos);
+        if (verdict != Verdict.UNDECIDED) {
+            double score = verdict == Verdict.LOADING
+                    ? LOAD_SCORE
+                    : LOAD_SCORE * reload.getRestoreRate() / (GrowthMeter.MIN_LOAD_FACTOR * InsertRates.MIN_PER_SECOND);
+            ownScore = OptionalInt.of(Math.max(ownScore.orElse(0), (int) Math.min(LOAD_SCORE, score)));
+        }
         if (verdict == Verdict.LOADING) {
             idleNanos = 0;
             if (!isLoadReported && reload.hasBeenLoading()) {
@@ -253,7 +276,9 @@ final class ReloadWait {
             }
         }
         // An import can drop all its collections first, and then load them one after another.
-        return verdict == Verdict.ENDED || (verdict == Verdict.UNLOADED && idleNanos >= GrowthMeter.WINDOW.toNanos());
+        return verdict == Verdict.ENDED
+                || (verdict == Verdict.PAUSED && !isLoadingElsewhere)
+                || (verdict == Verdict.UNLOADED && idleNanos >= GrowthMeter.WINDOW.toNanos());
     }
 
     /** Adds the state to the next entry. Below feature level 6, a new leader scans the postponed collections at once. */
@@ -280,6 +305,16 @@ final class ReloadWait {
                     isEnded);
             sequencer.addIndexChange(state.toIndexChange());
         }
+    }
+
+    /** Returns this shard's load score, or nothing while an earlier report must stand, as after a change of leader. */
+    OptionalInt findLoadScore() {
+        return hasListedDrop() ? ownScore : OptionalInt.of(0);
+    }
+
+    /** Reports the sum of the load scores of the stream's other shards. */
+    void observeOtherScores(int score) {
+        otherShardsScore = score;
     }
 
     /** Returns what status shows while the stream waits, or null. */

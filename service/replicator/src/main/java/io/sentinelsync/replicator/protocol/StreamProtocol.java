@@ -28,6 +28,7 @@ import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -260,6 +261,11 @@ public final class StreamProtocol {
     /** Returns why the stream postpones the scan of dropped collections, or null. */
     public @Nullable Reason findReloadWait() {
         return monitor.findReloadWait();
+    }
+
+    /** Reports the sum of the other shards' load scores, and returns this shard's unless that is undecided; see {@link ReloadWait}. */
+    public OptionalInt exchangeLoadScores(int otherShardsScore) {
+        return monitor.exchangeLoadScores(otherShardsScore);
     }
 
     /** Changes the rules in place, unless {@code change} is already requested or logged. */
