@@ -1,0 +1,108 @@
+# Sharded MongoDB
+
+## Problem
+
+The sentinel works because a source delivers a write before every write that began after its acknowledgement (A1). Mongos breaks that: it merges the source
+shards' logs by cluster time, and a busy source shard's time runs ahead of an idle one's until a message passes between them. In experiments with scripts on
+7.0.34 and 8.0.23, which preceded the code, a bump through one mongos overtook a write that another had acknowledged in 70% of 173,549 trials.
+
+## Ordering the bump
+
+| Option | Early answers in those experiments | Verdict |
+|---|---|---|
+| A sentinel on each source shard | 339 of 114,694, all after `addShard` | Needs a chunk on each new source shard, and several counters |
+| A plain read on every source shard, then the bump | None of 153,006, but 6 of 6 when the mongos was cut off together with a deposed primary | Unsafe |
+| A linearizable read of each collection, then the bump | None of 116,101 | Costs a no-op for each collection and source shard |
+| A majority no-op on every source shard, then the bump | 3 of 4 when the mongos had not heard of a new source shard | Unsafe |
+| **The same, checked against a linearizable read of the source shards' list** | None of 280,120 | Chosen: `ShardRounds` |
+| A cursor on each source shard, without mongos | Not run. Delivery took 11 ms instead of 36 | MongoDB does not support it, and a migration loses a document's order |
+
+The round is the writer's existing step before a bump. Three things keep a bump from skipping it:
+
+1. `RoundScheduler` holds barriers as well as requests. Rounds overlap the bump in flight, and the round that must follow each bump serves the next one too.
+2. A bump that comes without a successful round runs one itself, inside the adapter. That covers a failed round, the bump above a fence, and a reader without a metadata quorum.
+3. The bump records its round beside its nonce, and a cursor removes the stamps of a sentinel event that lacks the record.
+
+The bump hands the round's `$clusterTime` back to mongos. Relying on the driver's own clock would fail when a node replaces its client between the two.
+
+## Transactions
+
+A sentinel event fell inside 742 of 4,000 transactions across source shards, and inside 356 of 2,000 on a single one, whose events tie with the bump's time.
+No event marks a transaction's end. So the writer lists the committing transactions after the round that follows a bump, and a later bump carries that list
+with the nonce of the bump that it follows. `TransactionAssembler` has the rule.
+
+| Option | Why not |
+|---|---|
+| List in every round, before the bump | Adds the listing (3 to 11 ms) to each confirmation, also without transactions. With overlapping rounds or a standby, the next bump's listing need not follow this bump, which is why the listing names a nonce. `checkFailsIfListingPrecedesRound` shows the torn transaction |
+| List only when a reader asks | A reader with a backlog would hold everything until it reached the present |
+| Move the transaction after the sentinel event | A transaction that was acknowledged before the request would be answered early |
+| Let the writer always add a second bump | Doubles the bumps of an idle cluster. Instead, the cursor that holds a sentinel event requests one |
+
+All cursors must produce one sequence, or a stream that changes spools would lose a transaction's second half. A resumed cursor gets that from its token, which
+points before the transaction and counts the sentinel events to omit. A cursor that opens at the present delivers nothing until a listing has cleared every transaction that it may have missed.
+
+A shard key that moves a document is a delete and an insert, and the insert came first in 346 of 1,600 cases. The first idea was to drop a delete that has an insert with the same
+`_id`. That is wrong when the transaction also updates the document before the move, moves it twice, or deletes it afterwards. `ShardKeyChanges` therefore follows each shard key's own events, which are in order.
+
+The seeded model first reported repeated inserts in 18 of 300 seeds. The fault was the model's: its application inserted an `_id` whose delete it could not have seen yet, which is a real duplicate.
+With that corrected, 1,000 seeds pass.
+
+## Changes of the source shards
+
+After `removeShard`, 7.0 resumed from an earlier token and delivered none of that source shard's 100 inserts, with consecutive counters and no error. Each token therefore has a hash
+of the list, and a different list at a resume means a re-snapshot. That also refuses a token from before `addShard`, which would be safe. We kept it so, because adding two source shards and removing
+one can leave the same list as adding one.
+
+An open cursor does deliver the removed source shard's events, but then waits for its periodic no-ops, which no round speeds up. The cursor reports that wait as an advance, and reopens once two tokens have the new hash.
+
+## Scans
+
+A majority read on another source shard was older than the sentinel read before it in 4,091 of 7,056 trials with replication lag, and in none of 2,922 with `afterClusterTime`.
+A page reads one document more than it takes, and has no row filter, because either a page's end or a filter would hide a duplicate `_id`.
+
+We first took the stall on a duplicate to be enough. The cluster test then lost a row: it deleted one of the two documents between a chunk's low watermark and its read. The chunk had the
+remaining document, but an event outranks a chunk, and that event was a delete. On a sharded source, `ChunkScan` therefore keeps a key pending if the chunk has it and an event has inserted or removed it.
+Refusing the whole chunk would be simpler, but would never get past the head of a queue whose documents are deleted continuously.
+
+## Naming an unavailable source shard
+
+Mongos lists each source shard's reply, but the Java driver discards the reply of a command that exceeded `maxTimeMS`. Without that limit, mongos names a source shard that has no primary after 15 s.
+So each node runs a probe with a long timeout every 3 s. `connPoolStats` would name it at once, but needs a further privilege.
+
+## What remains undetected
+
+A delete and a later insert of the same `_id` under another shard key, outside a transaction and without a shared cluster time, can arrive reversed. A stream that had the earlier document sees a
+repeated insert and scans the collection. If the rules excluded that document, the stream lacks the new one until its next write. Detecting it in the cursor would need every recent insert in memory, and tokens that reach back over them.
+
+## Measurements
+
+`workloads/full-writes.yaml --scale-down --nodes 3 --cold-data 0 --no-pinning --warmup 25 --duration 25`, which is 3,000 writes/s, on 7.0.34. The replica set had three members. The sharded source had two source shards and a config server of three
+members each, and two mongos. Everything shared 16 cores and one disk, on a machine with a load average of 68 to 214 from other work. No run had a violation. Times are p50 / p99 in ms.
+
+| Run | Confirmation | Round | Bump | Delivery |
+|---|---|---|---|---|
+| Replica set, seed 1 | 72 / 247 | | 19 / 93 | 5 / 59 |
+| Sharded, seed 1, 13 minutes earlier | 61 / 182 | 9 / 41 | 12 / 31 | 14 / 91 |
+| Replica set, seed 2 | 39 / 178 | | 12 / 47 | 2 / 22 |
+| Sharded, seed 2, directly afterwards | 71 / 163 | 10 / 35 | 11 / 27 | 17 / 94 |
+
+The target is a p99 of at most twice a replica set's. These runs cannot show it, because the other work decided every p99. The adjacent pair has 1.8 times the p50. The cause of that is structural:
+a confirmation takes three majority writes in a row instead of one, and then up to one await time of the cursor.
+
+That await time is 5 ms because delivery follows it: in the scripts, 500 ms gave a p50 of 497 ms. It has a cost at rest. With two idle readers on 8.0, each source shard's primary, the config server's and each mongos used about 0.15 cores.
+
+The target of 30,000 writes/s is not measured. In the scripts, one cursor through mongos read a backlog at 27,000 to 32,000 events/s and four at about 80,000, so it needs the split cursor, which no test has run through mongos yet.
+
+## Source shards without cluster time
+
+Sharded Azure DocumentDB stays refused. Its documentation offers change streams only for one shard, and it has no clock that a round could advance. We reasoned through a protocol
+for such a source, and built none of it. It would need a readable map of the source shards, a way to put one document on each, and events that say where they come from.
+
+- The writer bumps a root sentinel to n, reads the map, and raises a sentinel on every source shard to round n. The following root bump records which map it used. Only then does round n count; the stamps of an unfinished round wait for the next.
+- Checkpoint n takes from each source shard the events up to its first sentinel event of round n or later. A reader emits those runs in a fixed order of the source shards, so that all readers agree and spools and digests keep working.
+- A position has a token, a sentinel identity, a count and a digest for each source shard, in one log entry. If one fails its verification, the stream re-snapshots.
+- A document's order is that of the source shard that owns it, so its identity has to include the shard key.
+- When a range moves, the writer bumps the donor after the handoff, and the reader emits the donor's events up to that bump before any of the recipient's. That needs a cursor on the recipient from before its first write; otherwise the stream re-snapshots.
+
+The five promises would hold as worded. But a checkpoint would be a prefix of each source shard and not necessarily a state that the source ever had: it could show half a transaction, or an effect without its cause.
+If events do not name their source shard, no resume can be verified, and such a source must stay refused.
