@@ -126,7 +126,12 @@ class ScaleFailureIT extends FaultClusterFixture {
             SetMultimap<RequestKey, Long> carrierIds = HashMultimap.create();
             long highestAnswer = Collections.max(answers.values());
             for (long checkpointId = 0; checkpointId < highestAnswer; ) {
-                Document bump = bumps.next().getFullDocument();
+                var event = bumps.next();
+                // A node that reads the latest sentinel first writes and deletes a marker in the same collection.
+                if (event.getDocumentKey().getString("_id").getValue().startsWith("temporary-")) {
+                    continue;
+                }
+                Document bump = event.getFullDocument();
                 checkpointId = CheckpointIds.fromCounter(bump.getLong("counter") + bump.get("offset", 0L));
                 for (Document request : bump.getList("requests", Document.class)) {
                     carrierIds.put(
