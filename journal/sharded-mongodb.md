@@ -91,7 +91,8 @@ a confirmation takes three majority writes in a row instead of one, and then up 
 
 That await time is 5 ms because delivery follows it: in the scripts, 500 ms gave a p50 of 497 ms. It has a cost at rest. With two idle readers on 8.0, each source shard's primary, the config server's and each mongos used about 0.15 cores.
 
-The target of 30,000 writes/s is not measured. In the scripts, one cursor through mongos read a backlog at 27,000 to 32,000 events/s and four at about 80,000, so it needs the split cursor, which no test has run through mongos yet.
+The target of 30,000 writes/s is not measured. In the scripts, one cursor through mongos read a backlog at 27,000 to 32,000 events/s and four at about 80,000, so it needs the split cursor, whose rate through mongos the service has not been measured at.
+At first the cursor never split there: during a backlog of 300,000 inserts, mongos sent empty replies for 0.2 to 0.8 s after every 50,000 events or so, and each one restarted `SplitPolicy`'s window. The policy now ignores such gaps.
 
 ## Source shards without cluster time
 

@@ -199,6 +199,7 @@ public final class MongoSource implements Source {
                 reader = new SplitEventReader(parts, history.splitPolicy(), cursorExecutor);
             }
             if (dialect == SourceDialect.SHARDED_MONGODB) {
+                history.splitPolicy().markSharded();
                 reader = new ShardedEventReader(
                         reader,
                         () -> readTopologyHash(requireNonNull(server)),

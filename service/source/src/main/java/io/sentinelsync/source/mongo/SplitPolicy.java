@@ -17,6 +17,15 @@ final class SplitPolicy {
     /** Outlasts a stall of the source, which a backlog follows. */
     private static final long JOIN_WINDOW_NANOS = SECONDS.toNanos(20);
 
+    /** During a backlog, mongos sends empty replies while it waits for a source shard's next batch, which took up to 0.8 s. */
+    private static final long MAX_ROUTER_GAP_NANOS = SECONDS.toNanos(2);
+
+    @GuardedBy("this")
+    private boolean isSharded;
+
+    @GuardedBy("this")
+    private long lastEventNanos;
+
     /** The events per nanosecond that the unsplit cursor delivered during its backlog, or 0 while it is not split. */
     @GuardedBy("this")
     private double unsplitRate;
@@ -29,6 +38,10 @@ final class SplitPolicy {
 
     @GuardedBy("this")
     private boolean isLagging;
+
+    synchronized void markSharded() {
+        isSharded = true;
+    }
 
     synchronized boolean isSplit() {
         return unsplitRate > 0;
@@ -43,6 +56,11 @@ final class SplitPolicy {
 
     /** Splits after a window of nothing but large batches. */
     synchronized void recordBatch(int eventCount, boolean hasFurtherEvents, long nowNanos) {
+        if (eventCount > 0) {
+            lastEventNanos = nowNanos;
+        } else if (isSharded && windowEventCount > 0 && nowNanos - lastEventNanos < MAX_ROUTER_GAP_NANOS) {
+            return;
+        }
         isLagging = hasFurtherEvents;
         windowEventCount += eventCount;
         if (!isSplit() && eventCount < BACKLOG_EVENT_COUNT) {

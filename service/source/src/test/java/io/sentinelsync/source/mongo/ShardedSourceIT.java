@@ -9,12 +9,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import com.mongodb.MongoCommandException;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
+import com.mongodb.client.model.InsertManyOptions;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
@@ -226,6 +228,42 @@ class ShardedSourceIT {
                 assertThat(fetchThroughNewBump(resumed))
                         .startsWith(events.subList(index + 1, events.size()).toArray(ChangeEvent[]::new));
             }
+        }
+    }
+
+    @Test
+    void splitsCursorThatFallsBehindAndThenDeliversSameEvents() {
+        int backlogCount = 30_000;
+        ResumeToken token;
+        try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, null)) {
+            token = listTokens(fetchThroughNewBump(cursor)).get(0);
+            orders.insertMany(
+                    IntStream.range(0, backlogCount)
+                            .mapToObj(id -> parseOrder("{_id: %d, region: %d}", id, id % 2))
+                            .toList(),
+                    new InsertManyOptions().ordered(false));
+            orders.updateOne(parseOrder("{_id: 1, region: 1}"), parseOrder("{$set: {region: 0}}"));
+            bumpSentinel();
+        }
+
+        // This reader is slower than the source. A small reply of mongos can postpone the split beyond the backlog's
+        // end.
+        pollInSameThread().untilAsserted(() -> {
+            try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, token)) {
+                assertFailsWith(SourceError.SOURCE_TIMEOUT, "to be split", () -> {
+                    for (int count = 0; count < 10; count++) {
+                        cursor.fetchBatch();
+                        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(700));
+                    }
+                });
+            }
+        });
+
+        try (ChangeCursor unsplit = source.openCursor(new ShardId(7), FILTER, token);
+                ChangeCursor split = source.openSharedCursor(STREAM, 0, FILTER, token)) {
+            List<ChangeEvent> expected = fetchThroughNewBump(unsplit);
+            assertThat(expected).filteredOn(DocumentChange.class::isInstance).hasSize(backlogCount + 1);
+            assertThat(fetchThroughNewBump(split).subList(0, expected.size())).isEqualTo(expected);
         }
     }
 

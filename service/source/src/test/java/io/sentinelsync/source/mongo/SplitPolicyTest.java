@@ -72,4 +72,25 @@ final class SplitPolicyTest {
             }
         }
     }
+
+    @Test
+    void splitsCursorOfShardedSourceDespiteShortGapsInItsBacklog() {
+        assertThat(isSplitAfterGaps(true, 600)).isTrue();
+        assertThat(isSplitAfterGaps(false, 600)).isFalse();
+        // A reopen right after the wait for a removed source shard would lose the position.
+        assertThat(isSplitAfterGaps(true, 10_000)).isFalse();
+    }
+
+    /** Records five large batches, each followed by an empty one every 5 ms for {@code gapMillis}. */
+    private static boolean isSplitAfterGaps(boolean isSharded, long gapMillis) {
+        var gapPolicy = new SplitPolicy();
+        if (isSharded) {
+            gapPolicy.markSharded();
+        }
+        gapPolicy.beginCursor(true, 0);
+        for (long millis = 0; millis < 5 * gapMillis; millis += 5) {
+            gapPolicy.recordBatch(millis % gapMillis == 0 ? 8000 : 0, false, MILLISECONDS.toNanos(millis));
+        }
+        return gapPolicy.isSplit();
+    }
 }
