@@ -55,6 +55,9 @@ one can leave the same list as adding one.
 
 An open cursor does deliver the removed source shard's events, but then waits for its periodic no-ops, which no round speeds up. The cursor reports that wait as an advance, and reopens once two tokens have the new hash.
 
+We assumed that an open cursor crosses every change. An independent check by a model showed otherwise: mongos opens no cursor on a new source shard that has the name of one just removed, or on the config server
+when that becomes a source shard. Writes there were lost and confirmed. `TopologyTracker` now gives up the position in both cases, and when a bump names a list that the cursor has never read.
+
 ## Scans
 
 A majority read on another source shard was older than the sentinel read before it in 4,091 of 7,056 trials with replication lag, and in none of 2,922 with `afterClusterTime`.

@@ -202,7 +202,7 @@ public final class MongoSource implements Source {
                 history.splitPolicy().markSharded();
                 reader = new ShardedEventReader(
                         reader,
-                        () -> readTopologyHash(requireNonNull(server)),
+                        () -> readShardList(requireNonNull(server)),
                         clients.getHost(),
                         history.timeout().getAwaitTime());
             }
@@ -239,9 +239,9 @@ public final class MongoSource implements Source {
         return checker.checkCatalog(filter, keys);
     }
 
-    private long readTopologyHash(ServerAddress router) {
+    private SourceShardList readShardList(ServerAddress router) {
         try (PinnedSession session = clients.openBoundSession(router, clients.getBaseTimeout())) {
-            return SourceShardList.readShardList(session).computeHash();
+            return SourceShardList.readShardList(session);
         }
     }
 

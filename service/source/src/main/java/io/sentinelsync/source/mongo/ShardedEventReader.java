@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sentinelsync.core.Bytes;
@@ -11,15 +12,17 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the change stream of a sharded MongoDB through a {@link TransactionAssembler}, and follows changes of its source shards.
  * Not thread-safe.
  *
  * <p>After {@code removeShard}, MongoDB 7.0 accepts an earlier token and omits that source shard's events. <b>Invariant:</b> a cursor
- * resumes only if the source shards have not changed since before its token's event. Only a cursor that stays open crosses a change.
+ * resumes only if the source shards have not changed since before its token's event. Only a cursor that stays open crosses a change,
+ * and it delivers a bump only if its {@link TopologyTracker} has accepted the source shards of that bump's round.
  */
 final class ShardedEventReader implements RawEventReader {
     /**
@@ -38,13 +41,14 @@ final class ShardedEventReader implements RawEventReader {
     private static final int RESUME_SENTINEL_COUNT = 2;
 
     private final RawEventReader reader;
-    private final LongSupplier topologyReader;
+    private final Supplier<SourceShardList> listReader;
     private final ShardedSourceHost host;
     private final long fetchNanos;
     private final EventBuffer buffer;
 
     private TransactionAssembler assembler;
 
+    private @Nullable TopologyTracker tracker;
     private long topologyAtOpen;
 
     /** The topology of the last token that was delivered, and the number of consecutive tokens that had it. */
@@ -57,13 +61,14 @@ final class ShardedEventReader implements RawEventReader {
     /**
      * Takes ownership of {@code reader}.
      *
-     * @param topologyReader reads the current {@link SourceShardList#computeHash}
+     * @param listReader reads the current source shards
      * @param fetchTime how long {@link #readBatch} waits for an event
      */
-    ShardedEventReader(RawEventReader reader, LongSupplier topologyReader, ShardedSourceHost host, Duration fetchTime) {
+    ShardedEventReader(
+            RawEventReader reader, Supplier<SourceShardList> listReader, ShardedSourceHost host, Duration fetchTime) {
         this.reader = reader;
 
-        this.topologyReader = topologyReader;
+        this.listReader = listReader;
         this.host = host;
         fetchNanos = fetchTime.toNanos();
         buffer = new EventBuffer(host.getBufferDirectory(), MAX_MEMORY_BYTES);
@@ -83,7 +88,9 @@ final class ShardedEventReader implements RawEventReader {
             assembler = new TransactionAssembler(start, buffer, MAX_INDEX_BYTES);
         }
         reader.openCursor(database, command);
-        topologyAtOpen = topologyReader.getAsLong();
+        SourceShardList list = listReader.get();
+        tracker = new TopologyTracker(list);
+        topologyAtOpen = list.computeHash();
         if (start != null && start.topologyHash() != topologyAtOpen) {
             throw new SourceException(
                     SourceError.RESUME_TOKEN_EXPIRED,
@@ -113,7 +120,7 @@ final class ShardedEventReader implements RawEventReader {
             hasAdvanced = System.nanoTime() - advancedAtNanos < MAX_REMOVAL_WAIT_NANOS
                     && findTopology().orElse(topologyAtOpen) != topologyAtOpen;
         }
-        events.forEach(this::recordToken);
+        events.forEach(this::observeEvent);
         return events;
     }
 
@@ -147,16 +154,34 @@ final class ShardedEventReader implements RawEventReader {
 
     /** A failure of this read is no reason to give up the cursor. */
     private OptionalLong findTopology() {
+        SourceShardList list;
         try {
-            return OptionalLong.of(topologyReader.getAsLong());
+            list = listReader.get();
         } catch (SourceException e) {
             return OptionalLong.empty();
         }
+        requireNonNull(tracker).addList(list);
+        return OptionalLong.of(list.computeHash());
     }
 
-    private void recordToken(Bytes raw) {
+    /** A list that no read has shown can have had a source shard that the cursor does not read. */
+    private void checkRound(@Nullable Bytes sentinel) {
+        ShardRoundRecord round = sentinel == null ? null : ShardRoundRecord.parse(RawBson.wrapDocument(sentinel));
+        TopologyTracker lists = requireNonNull(tracker);
+        if (round != null && !lists.hasTopology(round.topologyHash())) {
+            lists.addList(listReader.get());
+            if (!lists.hasTopology(round.topologyHash())) {
+                throw new SourceException(
+                        SourceError.RESUME_TOKEN_EXPIRED,
+                        "The source shards changed again before the change cursor had reached their previous change.");
+            }
+        }
+    }
+
+    private void observeEvent(Bytes raw) {
         ShardEvent event = ShardEvent.parse(raw);
         if (event.isSentinelWrite()) {
+            checkRound(event.postImage());
             long topology = ShardedToken.parse(new ResumeToken(event.token())).topologyHash();
             deliveredCount = topology == deliveredTopology ? Math.min(deliveredCount + 1, RESUME_SENTINEL_COUNT) : 1;
             deliveredTopology = topology;

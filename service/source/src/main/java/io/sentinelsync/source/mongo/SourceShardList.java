@@ -1,10 +1,12 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.base.Splitter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
@@ -32,6 +34,18 @@ record SourceShardList(List<BsonDocument> shards) {
                         .sorted()
                         .collect(Collectors.joining(",")))
                 .computeHash();
+    }
+
+    /** Returns the addresses of each source shard's members. */
+    Map<String, Set<String>> getMembersByName() {
+        Map<String, Set<String>> members = new HashMap<>();
+        for (BsonDocument shard : shards) {
+            String address = shard.getString("host").getValue();
+            members.put(
+                    getName(shard),
+                    Set.copyOf(Splitter.on(',').splitToList(address.substring(address.indexOf('/') + 1))));
+        }
+        return members;
     }
 
     /** Returns, by name, the problem of each source shard that has not acknowledged the command which mongos answered with {@code reply}. */
