@@ -41,6 +41,12 @@ A shard knows only its own keys: it ignored the load of a collection in which it
 | Divide the threshold by K | Not built. A dump that is ordered by owner restores one shard's keys at a time |
 | Each shard reports a score in the metadata, and waits while the sum shows a load | Chosen. Both cases keep every row. A score comes only from a shard's own evidence, so shards cannot keep each other waiting |
 
+## A restart while one shard scans
+
+The same test found that new clients got no checkpoint after all nodes had restarted during one shard's snapshot. The other shards published, and so deleted their earlier records (S5), including the last common one.
+A stream with one shard lets its members' disks verify the log when it cannot publish. An unverified shard now does the same while another shard scans, and publishes nothing until then. That delays no
+client, because no new checkpoint can become common during the scan. The simulation does not cover this, because it has its own model of `LeaderTerm`.
+
 ## Runs
 
 All ran on one machine of 32 cores with a load average above 100, so the benchmark rated every run invalid for timing. None had a violation.

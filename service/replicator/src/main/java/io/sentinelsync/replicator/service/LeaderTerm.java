@@ -76,6 +76,7 @@ final class LeaderTerm implements AutoCloseable {
     private final DiskGuard diskGuard;
     private final RecoveryFence recoveryFence;
     private final ShardCoordination coordination;
+    private final SiblingMonitor siblings;
     private final PauseDetector pauses = new PauseDetector(startNanos);
     private final Future<?> supervision;
     private volatile @Nullable StreamLeader leader;
@@ -123,6 +124,7 @@ final class LeaderTerm implements AutoCloseable {
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
         recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
         coordination = new ShardCoordination(cluster.metadata(), shardId);
+        siblings = new SiblingMonitor(cluster, stream, shardId);
         diskGuard = new DiskGuard(context, shardId, log);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -203,8 +205,13 @@ final class LeaderTerm implements AutoCloseable {
                 failure = null;
             }
             diskGuard.probeMembers();
-            updateProtocol(current, isViewStale);
-            verifyRecoveryByDisks(current);
+            // A shard that scans waits for no other, because two such shards would wait for each other.
+            SiblingMonitor.State siblingState =
+                    log.isRecoveryUnverified() && !member.getState().head().hasIncompleteSnapshot()
+                            ? siblings.pollState()
+                            : SiblingMonitor.State.PUBLISHING;
+            updateProtocol(current, isViewStale, siblingState != SiblingMonitor.State.PUBLISHING);
+            verifyRecoveryByDisks(current, siblingState == SiblingMonitor.State.SCANNING);
             if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
                 ruleSetProbe = probeRuleSet(current);
             }
@@ -241,7 +248,7 @@ final class LeaderTerm implements AutoCloseable {
         return started;
     }
 
-    private void updateProtocol(StreamLeader current, boolean isViewStale) {
+    private void updateProtocol(StreamLeader current, boolean isViewStale, boolean awaitsSiblings) {
         MetadataView metadata = cluster.metadata().getView();
         metadata.get(StreamRecord.TABLE.getKey(stream.id())).ifPresent(current::observeRules);
         boolean isSealRequested = metadata.get(StreamRecord.TABLE.getKey(stream.id()))
@@ -272,7 +279,7 @@ final class LeaderTerm implements AutoCloseable {
             protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
             protocol.observeEpoch(SentinelEpoch.readFrom(metadata).epoch());
             coordination.updateProtocol(protocol);
-            protocol.setCheckpointsPaused(recoveryLowerBoundId.isEmpty());
+            protocol.setCheckpointsPaused(recoveryLowerBoundId.isEmpty() || (awaitsSiblings && !isSealRequested));
             Reason suspension = context.sentinel()
                     .findRefusal()
                     .map(Reason::fromFailure)
@@ -356,8 +363,9 @@ final class LeaderTerm implements AutoCloseable {
      * A new checkpoint verifies a recovery whatever happened to the disks. While the stream cannot publish one, it relies
      * on the assumption that most disks are current, so that clients get the last checkpoint (P5).
      */
-    private void verifyRecoveryByDisks(StreamLeader current) {
-        boolean cannotPublish = member.getState().head().hasIncompleteSnapshot()
+    private void verifyRecoveryByDisks(StreamLeader current, boolean isSiblingScanning) {
+        boolean cannotPublish = isSiblingScanning
+                || member.getState().head().hasIncompleteSnapshot()
                 || (current.getHealth().stall() != null && System.nanoTime() - startNanos >= RECOVERY_TIMEOUT_NANOS);
         if (cannotPublish
                 && log.isRecoveryUnverified()

@@ -10,10 +10,17 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -100,6 +107,38 @@ class ShardedStreamIT extends ShardedClusterFixture {
             cluster.deployAndWait(SHARDED_RULES);
         });
         assertThat(waitForOnlyStream(4).path("id").asText()).isEqualTo(streamId);
+    }
+
+    @Test
+    @Order(4)
+    void servesTheLastCheckpointAfterARestartWhileOneShardScans() throws IOException {
+        var parts = database.getCollection("parts");
+        parts.insertOne(new Document("_id", "valve").append("content", "valve").append("stock", 1));
+        cluster.deployAndWait(SHARDED_RULES
+                + "  parts: {auto_subscribe: true, query: 'SELECT _id AS id, content FROM parts WHERE stock = 1'}\n");
+        Checkpoint confirmed =
+                syncClient.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
+        ScheduledExecutorService loader = Executors.newSingleThreadScheduledExecutor();
+        parts.drop();
+        // A load that no rule selects keeps the only shard that has keys of the collection in its snapshot.
+        loader.scheduleWithFixedDelay(
+                () -> parts.insertMany(Stream.generate(Document::new).limit(20).toList()),
+                0,
+                50,
+                TimeUnit.MILLISECONDS);
+        try {
+            waitForStream(stream -> stream.path("reasonCode").asText().equals("RELOAD_PENDING")
+                    && Collections.frequency(stream.path("shards").findValuesAsText("state"), "streaming") == 3);
+            listNodes().forEach(cluster::killNode);
+            startNodes(listNodes());
+            try (RecordingClient newClient = connectClient()) {
+                assertThat(newClient.waitForCheckpoint(confirmed.id()).rows()).isEqualTo(confirmed.rows());
+            }
+        } finally {
+            loader.shutdownNow();
+        }
+        cluster.deployAndWait(SHARDED_RULES, Map.of("acceptRowLoss", true));
+        confirmEdit();
     }
 
     @Test
