@@ -57,6 +57,11 @@ public final class CatalogExpectation {
                 .anyMatch(name -> !identities.containsKey(name) && filter.matchesCollection(name));
     }
 
+    /** Returns whether the filter can select a collection beyond those of {@link #getIdentities}. */
+    boolean allowsNewCollection() {
+        return !filter.prefixes().isEmpty() || !identities.keySet().containsAll(filter.names());
+    }
+
     public void writeTo(BinaryWriter writer) {
         writer.writeStrings(filter.names()).writeStrings(filter.prefixes());
         writeMap(identities, (identity, output) -> output.writeString(identity), writer);

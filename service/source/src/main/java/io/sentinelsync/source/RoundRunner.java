@@ -43,7 +43,7 @@ public final class RoundRunner {
     private final Multiset<String> overdueCollections = ConcurrentHashMultiset.create();
     private final AtomicInteger overdueListingCount = new AtomicInteger();
 
-    /** Completes when the key queries have ended, within one deadline and never with a failure. The listing then runs beside the bump. */
+    /** Completes when the bump may start, within two deadlines and never with a failure. The listing can still be running. */
     public CompletableFuture<Round> startRound(RoundRequest request, Reads reads, Object connection) {
         List<CatalogExpectation> readable = request.awaited().stream()
                 .filter(expectation -> expectation.getKeys().keySet().stream().noneMatch(overdueCollections::contains))
@@ -62,16 +62,21 @@ public final class RoundRunner {
                             () -> collections.forEach(overdueCollections::remove))
                     .exceptionally(failure -> TreeMultimap.create()));
         }
+        // A listing after the bump would miss a collection that was renamed into the rules and has been dropped since
+        // that bump.
+        boolean awaitsListing = request.awaited().stream().anyMatch(CatalogExpectation::allowsNewCollection);
         return Futures.collectResults(queries.stream())
-                .thenApply(replies -> new Round(
-                        limitWait(
-                                        reads.listCollections(),
-                                        reads,
-                                        overdueListingCount::incrementAndGet,
-                                        overdueListingCount::decrementAndGet)
-                                .thenApply(listing -> compareExpectations(request, replies, listing))
-                                .exceptionally(failure -> RoundResult.EMPTY),
-                        connection))
+                .thenCompose(replies -> {
+                    CompletableFuture<RoundResult> result = limitWait(
+                                    reads.listCollections(),
+                                    reads,
+                                    overdueListingCount::incrementAndGet,
+                                    overdueListingCount::decrementAndGet)
+                            .thenApply(listing -> compareExpectations(request, replies, listing))
+                            .exceptionally(failure -> RoundResult.EMPTY);
+                    var round = new Round(result, connection);
+                    return awaitsListing ? result.thenApply(unused -> round) : CompletableFuture.completedFuture(round);
+                })
                 .exceptionally(failure -> Round.NONE);
     }
 

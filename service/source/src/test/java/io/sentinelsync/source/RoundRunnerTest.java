@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RoundRunnerTest {
     private static final DocumentKey KEY = DocumentKey.fromBsonValue(new BsonInt32(1));
@@ -140,16 +142,21 @@ class RoundRunnerTest {
         assertThat(runRound(new ManualReads())).isNotDone();
     }
 
-    @Test
-    void releasesBumpWhileListingRuns() {
+    @ParameterizedTest
+    @CsvSource({"orders, , true", "inbox, , false", "orders, log_, false"})
+    void releasesBumpBeforeListingOnlyIfNoCollectionCanBeNew(String name, String prefix, boolean isReleased) {
+        var filter = CollectionFilter.of(List.of("orders", name), prefix == null ? List.of() : List.of(prefix));
+        var expectation = new CatalogExpectation(filter, ORDERS.getIdentities(), ORDERS.getKeys());
         CompletableFuture<Round> round =
-                runner.startRound(new RoundRequest(List.of(ORDERS), List.of()), reads, "connection");
+                runner.startRound(new RoundRequest(List.of(expectation), List.of()), reads, "connection");
         assertThat(round).isNotDone();
 
         reads.returnKey("orders");
+        assertThat(round.isDone()).isEqualTo(isReleased);
 
-        assertThat(round).isCompleted();
-        assertThat(round.join().getResult()).isNotDone();
+        reads.listing.complete(LISTING);
+        assertThat(round.thenCompose(Round::getResult))
+                .isCompletedWithValue(createResult(Set.of(expectation.getHash())));
     }
 
     private CompletableFuture<RoundResult> runRound(ManualReads roundReads) {
