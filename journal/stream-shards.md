@@ -89,3 +89,21 @@ Random faults alone found them in 1, 0, 30, 0, 14 and 1 of 30 seeds. The random 
 | 11. A document has rows in several shards | `ShardSelectionTest.countsDocumentOncePerTableInAllShards`, `DataLossGuardTest`, `ShardedStreamIT.holdsAResnapshotOnlyIfMostDocumentsAreMissing` |
 | 12. One entry ends a snapshot and starts another | `ShardFeedMergerTest.treatsEntryThatEndsSnapshotAndStartsAnotherAsGap` |
 | 13. One shard has a write, and the others are idle | `propagatesWriteOfOneShardWhileOthersAreIdle`, `requestsBarrierAfterSkippingCandidate` |
+
+## Write rates on one machine
+
+Commit 0605622b with `full-writes.yaml --hot-data 0.25 --warmup 25 --duration 20` and higher write rates: three nodes of six cores beside the simulator, on 32 cores of a contended host. Each cell is one run, and none had a violation.
+The benchmark rated only the first run with four shards valid; the others' source had a write p99 of 23 to 395 ms.
+
+| Writes/s | K | Confirmation p50 / p99 | Own share p99 | Stage `round`, mean | Cores |
+|---|---|---|---|---|---|
+| 29,000 | 1 | 33 / 112 | 39 | 13 | 4.6 |
+| | 4 | 40 / 71 | 29 | 19 | 6.3 |
+| 50,000 | 1 | 38 / 79 | 36 | 14 | 7.0 |
+| | 4 | 53 / 109 | 48 | 24 | 8.9 |
+| 75,000 | 1 | 81 / 1,319 | 766 | 31 | 9.8 |
+| | 4 | 80 / 311 | 202 | 33 | 11.7 |
+
+- **Neither reaches 75,000 writes/s with an own share under 100 ms.** The simulator used 6 cores and was slow at that rate too. One shard followed 50,000, so four cannot show a factor of 3.2 on this machine.
+- Four shards cost 1.7 to 1.9 cores more at each rate, and 7 to 15 ms at the median below 75,000. Most of that is the stage `round`, probably because each shard adds its own reference keys to the query.
+- A first snapshot of about 5 GB took 53 s with four shards and 66 s with one. That is far from 700 MB/s, and it was not profiled.
