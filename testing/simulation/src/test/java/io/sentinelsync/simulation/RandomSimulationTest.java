@@ -52,7 +52,7 @@ class RandomSimulationTest {
     private static final Map<Defect, String> SIDE_EFFECTS = Map.of(
             // A stale spool can cause just a re-snapshot.
             Defect.SPOOL_KEEPS_FIRST_RULES, "P5: .* has no cause",
-            // A repeated insert looks like a replaced collection, whose scan repairs the rows.
+            // A repeated insert starts a rescan, during which ChangeCountChecker skips its comparison.
             Defect.EVENT_APPLIED_TWICE, "P5: .* has no cause",
             // The check at the end of a snapshot misses the truncation too.
             Defect.CHECK_IGNORES_REFERENCE_KEYS, "P2: .*",
