@@ -20,7 +20,10 @@ public enum RaftError implements ErrorCode {
     LOG_FAILED,
     /** The member accepts no entries and no snapshot until its disk has room. */
     LOG_DISK_FULL,
+    /** A member could not be added or removed. The change is retried. */
     MEMBERSHIP_CHANGE_FAILED,
+    /** The selected member did not become the leader. */
     LEADERSHIP_TRANSFER_FAILED,
+    /** A Raft snapshot could not be copied to another member. */
     SNAPSHOT_TRANSFER_FAILED
 }

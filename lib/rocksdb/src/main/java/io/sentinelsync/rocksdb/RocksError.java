@@ -10,5 +10,6 @@ public enum RocksError implements ErrorCode {
     DATABASE_CORRUPTED,
     /** An I/O error, such as a full disk. */
     DATABASE_FAILED,
+    /** The database was closed before the operation ran. */
     DATABASE_CLOSED
 }

@@ -8,7 +8,7 @@ public enum RulesError implements ErrorCode {
     INVALID_RULES,
     /** A source document cannot become a row. */
     DOCUMENT_REJECTED,
-    /** A connection exceeds the limit on buckets or lookups. */
+    /** A connection exceeds the limit on buckets or lookups. The client gets {@code BUCKET_RESOLUTION_FAILED}. */
     TOO_MANY_BUCKETS,
     /** The claims or parameters of a request are malformed, or an expression fails on them. */
     INVALID_PARAMETERS

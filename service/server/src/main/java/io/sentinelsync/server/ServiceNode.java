@@ -232,6 +232,8 @@ public final class ServiceNode implements AutoCloseable {
         routes.addClusterRoutes(metadata, events, sentinel);
         routes.addProbeRoutes(reporter);
         var stallSampler = new StallSampler(trace);
+        // GET /admin/trace?from=N: This node's recent trace events, from the sequence number N on. The format can
+        // change between releases.
         router.addRoute(
                 "GET /admin/trace", request -> stallSampler.readTrace(Long.parseLong(request.getParameter("from"))));
         router.markComplete();

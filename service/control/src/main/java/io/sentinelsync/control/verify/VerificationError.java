@@ -8,5 +8,6 @@ public enum VerificationError implements ErrorCode {
     VERIFICATION_RUNNING,
     /** The stream or the source did not reach a state in which they can be compared. */
     VERIFICATION_NOT_POSSIBLE,
+    /** Event: {@code verify} found a difference between the copies, or between them and the source. */
     VERIFICATION_FOUND_DIFFERENCES
 }

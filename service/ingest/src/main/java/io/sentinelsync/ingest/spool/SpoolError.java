@@ -8,6 +8,7 @@ public enum SpoolError implements ErrorCode {
     SPOOL_DAMAGED,
     /** The spool has discarded events that a stream still needed. */
     SPOOL_FULL,
+    /** The disk refuses the spool's writes. The reader still serves the streams that keep up. */
     SPOOL_WRITE_FAILED,
     /** The node has no spool, is still loading it, or cannot read a file at present. */
     SPOOL_UNAVAILABLE,

@@ -38,7 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The routes of the admin port, which docs/admin-api.md describes. */
+/** The routes of the admin port. docs/reference/admin-api.md is generated from the comment before each route. */
 public final class AdminRoutes {
 
     private final AdminRouter router;
@@ -49,10 +49,13 @@ public final class AdminRoutes {
 
     /** Adds the routes that work before the node has joined. */
     public void addProcessRoutes(PrometheusMeterRegistry meters) {
+        // GET /probes/liveness: Answers 200 if the process runs.
         router.addPublicRoute("GET /probes/liveness", request -> Map.of("alive", true));
+        // GET /metrics: This node's Prometheus metrics. See docs/runbook.md#metrics.
         router.addRoute(
                 "GET /metrics",
                 request -> new Response(200, "text/plain; version=0.0.4", Bytes.fromUtf8(meters.scrape())));
+        // GET /: The dashboard.
         addDashboardFile("", "index.html", "text/html");
         addDashboardFile("dashboard.css", "dashboard.css", "text/css");
         List.of("dashboard.js", "chart.js", "dom.js", "status.js", "table.js", "user.js")
@@ -60,6 +63,8 @@ public final class AdminRoutes {
     }
 
     public void addProbeRoutes(NodeReporter reporter) {
+        // GET /probes/readiness: Answers 200 if the node has rejoined its streams' logs and accepts clients. A load
+        // balancer can add `?readyNodes=N`. See docs/load-balancer.md.
         router.addPublicRoute("GET /probes/readiness", request -> {
             Optional.ofNullable(request.parameters().get("readyNodes"))
                     .map(Integer::parseUnsignedInt)
@@ -67,17 +72,28 @@ public final class AdminRoutes {
             boolean isReady = reporter.isReady();
             return Response.fromJson(isReady ? 200 : 503, Map.of("ready", isReady));
         });
+        // GET /probes/startup: Answers 200 if the node has joined its cluster.
         router.addPublicRoute("GET /probes/startup", request -> Map.of("started", true));
     }
 
     public void addStatusRoutes(Metadata metadata, StatusCollector status, SentinelService sentinel) {
+        // GET /admin/status (`status --json`): The status. It works without a quorum; a starting node answers after 10
+        // s without one.
         router.addRoute("GET /admin/status", request -> status.collectStatus(sentinel.getWriter()));
+        // GET /admin/load: The status's `load` for every 2 s of the last 15 minutes. The metadata members keep it in
+        // memory, so it outlives any one node.
         router.addRoute("GET /admin/load", request -> status.collectLoadHistory());
+        // GET /admin/events (`status --events N`): The last 500 events, oldest first. They survive restarts.
         router.addRoute("GET /admin/events", request -> metadata.getView().list(ClusterEvent.TABLE));
+        // GET /admin/clients?user=ID (`client inspect`): A user's connections, history and diagnosis.
         router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
     }
 
     public void addRuleSetRoutes(RuleSets ruleSets, StatusCollector status, SentinelService sentinel) {
+        // PUT /admin/rule-sets/:name (`rules deploy`): Takes `{rules, audience?, requiredClaim?, migrate?, manual?,
+        // acceptRowLoss?, migrationSeconds?, retireAfterSeconds?}`, where `audience` is a string or a list. Returns
+        // `{streamId, version, changed, streamCreated, inPlace, warnings, message, holdReason, nextStep}`. `message`
+        // says what changed, and `holdReason` is null unless the deployment is already held.
         router.addRoute("PUT /admin/rule-sets/:name", request -> {
             sentinel.checkOwnership();
             String name = request.getParameter("name");
@@ -86,10 +102,16 @@ public final class AdminRoutes {
             return sentinel.awaitGenerationBump().map(result::withWarning).orElse(result);
         });
         // Not a field of the deployment, which a node of an earlier release would ignore and then deploy.
+        // POST /admin/rule-sets/:name/plan (`rules deploy --dry-run`): Takes the body of a deployment and changes
+        // nothing. Returns `{method, reason, holdReason, estimate}`. `method` is `unchanged`, `first-snapshot`,
+        // `in-place` or `migration`, and `estimate` is null or `{keptTables, addedTables, changedTables,
+        // removedTables, newBuckets: [{rule, tables}], scanBytes, sendBytes}`. See docs/migration.md#the-plan.
         router.addRoute(
                 "POST /admin/rule-sets/:name/plan",
                 request -> ruleSets.planDeployment(
                         request.getParameter("name"), request.decodeBody(RuleSets.DeployRequest.class)));
+        // POST /admin/rule-sets/:name/migration (`rules migrate`): Takes `{action, percent?, migrationSeconds?}`, and
+        // returns `{message, holdReason, nextStep}`.
         router.addRoute("POST /admin/rule-sets/:name/migration", request -> {
             String name = request.getParameter("name");
             RuleSets.CommandResult result =
@@ -100,12 +122,16 @@ public final class AdminRoutes {
                     });
             return sentinel.awaitGenerationBump().map(result::withWarning).orElse(result);
         });
+        // POST /admin/rule-sets/:name/confirm-restore (`rules confirm-restore`): Lets a rule set that is held after a
+        // restore serve its restored rules. Returns `{message}`.
         router.addRoute("POST /admin/rule-sets/:name/confirm-restore", request -> {
             String message = ruleSets.confirmRestore(request.getParameter("name"));
             return new Outcome(sentinel.awaitGenerationBump()
                     .map(warning -> message + " " + warning)
                     .orElse(message));
         });
+        // DELETE /admin/rule-sets/:name (`rules delete`): Deletes the rule set and its streams. Returns `{message}` if
+        // the sentinel does not record that yet.
         router.addRoute("DELETE /admin/rule-sets/:name", request -> {
             ruleSets.deleteRuleSet(request.getParameter("name"));
             return sentinel.awaitGenerationBump()
@@ -122,12 +148,17 @@ public final class AdminRoutes {
     }
 
     public void addStreamRoutes(Metadata metadata, ReplicatorClient replicator, StorageAdmin storage) {
+        // GET /admin/streams/:stream: The stream's rules text. `:stream` is an ID, or a rule set's name for its active
+        // stream.
         router.addRoute("GET /admin/streams/:stream", request -> getStream(metadata, request));
+        // POST /admin/streams/:stream/resnapshot (`stream resnapshot`): Starts a re-snapshot. Returns `{message}`.
         router.addRoute("POST /admin/streams/:stream/resnapshot", request -> {
             StreamRecord stream = getStream(metadata, request);
             replicator.requestResnapshot(stream.id()).join();
             return describeResult(stream, "Requested a re-snapshot. `status` shows its progress.");
         });
+        // POST /admin/streams/:stream/end-reload-wait (`stream end-reload-wait`): Ends the wait for a reload, and
+        // publishes the collections as they are. Returns `{message}`.
         router.addRoute("POST /admin/streams/:stream/end-reload-wait", request -> {
             StreamRecord stream = getStream(metadata, request);
             return describeResult(
@@ -136,8 +167,13 @@ public final class AdminRoutes {
                             ? "Ended the wait. It scans the dropped collections now."
                             : "Nothing changed, because it was not waiting for a reload.");
         });
+        // POST /admin/streams/:stream/pause (`stream pause`): Stops the stream. The spools keep its events meanwhile.
+        // Returns `{message}`.
         router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, request, true));
+        // POST /admin/streams/:stream/resume (`stream resume`): Lets a paused stream continue. Returns `{message}`.
         router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(metadata, request, false));
+        // POST /admin/streams/:stream/expire-history: Drops the resume data. A client that is behind downloads its
+        // changed buckets whole.
         router.addCommand(
                 "POST /admin/streams/:stream/expire-history",
                 request ->
@@ -170,6 +206,8 @@ public final class AdminRoutes {
     }
 
     public void addVerificationRoutes(Metadata metadata, VerificationService verification) {
+        // POST /admin/streams/:stream/verify (`verify`): Takes `{replicasOnly?}`, starts a verification on this node
+        // and returns its report.
         router.addRoute(
                 "POST /admin/streams/:stream/verify",
                 request -> verification.startVerification(
@@ -177,6 +215,8 @@ public final class AdminRoutes {
                         request.body().length() > 0
                                 && request.decodeBody(VerificationService.Options.class)
                                         .replicasOnly()));
+        // GET /admin/verifications/:id: The report, on the same node: `state` (`RUNNING`, `COMPLETE` or `FAILED`),
+        // counts, `unverifiedCopies` and the first 1,000 `differences`.
         router.addRoute(
                 "GET /admin/verifications/:id",
                 request -> verification
@@ -189,6 +229,8 @@ public final class AdminRoutes {
     public void addClusterRoutes(Metadata metadata, EventLog events, SentinelService sentinel) {
         var restore = new MetadataRestore(metadata, sentinel);
 
+        // POST /admin/nodes/:node/:action (`node activate`, `node drain`, `node remove`): Changes a node's lifecycle.
+        // `:action` is `activate`, `drain` or `remove`.
         Map.of("activate", NodeLifecycle.ACTIVE, "drain", NodeLifecycle.DRAINING, "remove", NodeLifecycle.REMOVING)
                 .forEach((action, lifecycle) -> router.addCommand("POST /admin/nodes/:node/" + action, request -> {
                     var nodeId = new NodeId(request.getParameter("node"));
@@ -198,21 +240,32 @@ public final class AdminRoutes {
                             null,
                             "An operator set nodeId=%s to %s.".formatted(nodeId, lifecycle));
                 }));
+        // GET /admin/metadata (`metadata export`): Exports the rule sets. Without a quorum, the export is the node's
+        // own copy, which can be stale. It then has the record `exported-without-quorum`, and the commands print a
+        // warning. A starting node answers after 10 s without a quorum.
         router.addRoute(
                 "GET /admin/metadata", request -> new Response(200, "application/json", restore.createExport()));
+        // PUT /admin/metadata (`metadata restore`): Restores an export. `?versions=NAME=VERSION,...` selects versions.
+        // See docs/runbook.md#losing-every-node.
         router.addRoute(
                 "PUT /admin/metadata",
                 request -> restore.restoreExport(
                         request.body(), request.parameters().getOrDefault("versions", "")));
         SourceCommands source = sentinel.createSourceCommands();
+        // POST /admin/source/move (`cluster move-source`): Takes `{to}`, and returns `{message}`. See
+        // docs/runbook.md#moving-or-renaming-the-database.
         router.addRoute(
                 "POST /admin/source/move",
                 request -> new Outcome(
                         source.moveSource(request.decodeBody(SourceMove.class).to())));
+        // POST /admin/source/confirm-resnapshot (`cluster confirm-resnapshot`): Takes `{database}`, and returns
+        // `{message}`. See docs/runbook.md#the-streams-report-source_empty.
         router.addRoute(
                 "POST /admin/source/confirm-resnapshot",
                 request -> new Outcome(source.confirmResnapshot(
                         request.decodeBody(ResnapshotConfirmation.class).database())));
+        // POST /admin/take-over (`cluster take-over`): Takes `{force?}`, makes this cluster the owner of the source
+        // and returns the new epoch.
         router.addRoute(
                 "POST /admin/take-over",
                 request -> sentinel.takeOverSource(

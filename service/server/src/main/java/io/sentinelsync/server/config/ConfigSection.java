@@ -36,6 +36,7 @@ final class ConfigSection {
     private final Map<?, ?> values;
     private final Map<String, String> environment;
     private final Set<String> knownKeys = new LinkedHashSet<>();
+    private final Map<String, Object> defaultsByPath = new HashMap<>();
     private final List<ConfigSection> children = new ArrayList<>();
 
     private ConfigSection(String fileName, String prefix, @Nullable Object mapping, Map<String, String> environment) {
@@ -77,6 +78,7 @@ final class ConfigSection {
 
     @SuppressWarnings("unchecked") // The parser is that of the class of defaultValue.
     <T> T getOrDefault(String key, T defaultValue) {
+        defaultsByPath.put(prefix + key, defaultValue);
         return findValue(key, (Class<T>) Primitives.unwrap(defaultValue.getClass()))
                 .orElse(defaultValue);
     }
@@ -85,6 +87,14 @@ final class ConfigSection {
     Stream<String> listKnownPaths() {
         return Stream.concat(
                 knownKeys.stream().map(key -> prefix + key), children.stream().flatMap(ConfigSection::listKnownPaths));
+    }
+
+    /** Returns the default that {@link #getOrDefault} was given for the key at {@code path}. */
+    Optional<Object> findDefault(String path) {
+        return Optional.ofNullable(defaultsByPath.get(path))
+                .or(() -> children.stream()
+                        .flatMap(child -> child.findDefault(path).stream())
+                        .findFirst());
     }
 
     /** Reports that one of {@code keys} is required, or the unknown key that probably misspells it. */

@@ -162,10 +162,13 @@ public record NodeConfig(
         ConfigSection source = sections.apply("source");
         RpcSettings rpc = readRpc(sections.apply("cluster"));
         ClusterSettings cluster = readCluster(node, sections.apply("cluster"), rpc.advertise());
+        // source.database (required): The database to replicate.
         String database = source.getValue("database", String.class);
         ConfigSection gatewaySection = sections.apply("gateway");
         boolean isGateway = cluster.roles().contains(Role.GATEWAY);
         GatewaySettings gateway = isGateway || !gatewaySection.isEmpty() ? readGateway(gatewaySection, database) : null;
+        // node.cache_bytes (half of the heap's size): Native memory for all RocksDB caches and write buffers. See
+        // docs/sizing.md#machines.
         long cacheBytes = node.getOrDefault("cache_bytes", MemoryBudget.ROCKSDB_CACHE.getBytes());
         if (cacheBytes < MIN_CACHE_BYTES) {
             throw node.createError("cache_bytes", "Expected at least 1MiB.");
@@ -179,6 +182,8 @@ public record NodeConfig(
                 failureTimeout,
                 cacheBytes,
                 SettingsReader.readSource(source, database),
+                // source.retention: How long the source's change log lasts at the peak. It is used only to show when a
+                // resume token expires.
                 source.findValue("retention", Duration.class),
                 SettingsReader.readSentinel(sections.apply("sentinel"), failureTimeout),
                 SettingsReader.readIngest(sections.apply("ingest"), directory.resolve("spool"), database),
@@ -186,10 +191,15 @@ public record NodeConfig(
                 SettingsReader.readStorage(sections.apply("storage"), directory.resolve("storage")),
                 isGateway ? gateway : null,
                 readAdmin(sections.apply("admin")),
+                // log.level: The lowest level that is logged to standard error.
+                // log.json: Logs one JSON object per line instead of text. Events carry the key `code`.
                 new LogSettings(log.getOrDefault("level", Level.INFO), log.getOrDefault("json", false)));
     }
 
     private static Duration readFailureTimeout(ConfigSection cluster) {
+        // cluster.failure_timeout: How long a node can be silent before it is suspected, from `450ms` to `5s`. The
+        // other timeouts that detect a failed node are proportional to it. Set it to at least five times the longest
+        // round trip between two nodes.
         Duration timeout = cluster.getOrDefault("failure_timeout", FailureTimeouts.DEFAULT_SETTING);
         if (!Range.closed(FailureTimeouts.DEFAULT_SETTING, FailureTimeouts.MAX_SETTING)
                 .contains(timeout)) {
@@ -199,27 +209,40 @@ public record NodeConfig(
     }
 
     private static ClusterSettings readCluster(ConfigSection node, ConfigSection cluster, Address address) {
+        // node.id (required): The name of the node, which is unique in the cluster.
         NodeId nodeId = readNodeId(node);
+        // node.roles (all): A list of any of `replicator`, `storage` and `gateway`.
         List<Role> roles = node.getValues("roles", Role.class);
+        // cluster.founders (this node alone): The `id` and advertised `address` of each node that founds the cluster,
+        // identical on each of them. A later node joins through any node in this list.
         List<Member> founders = cluster.getSections("founders").stream()
                 .map(founder -> new Member(readNodeId(founder), founder.getValue("address", Address.class)))
                 .toList();
         return cluster.createSettings(() -> new ClusterSettings(
                 nodeId,
+                // node.data_directory (required): The node's files, on a local disk.
                 node.getValue("data_directory", Path.class),
+                // node.zone (`default`): Copies of the data are spread over zones.
                 node.findValue("zone", String.class)
                         .filter(zone -> !zone.isEmpty())
                         .orElse(ClusterSettings.DEFAULT_ZONE),
                 roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
                 founders.isEmpty() ? List.of(new Member(nodeId, address)) : founders,
+                // cluster.replacement_timeout: How long a node is unreachable before its Raft members and partitions
+                // move to other nodes.
                 cluster.getOrDefault("replacement_timeout", ClusterSettings.DEFAULT_REPLACEMENT_TIMEOUT),
+                // cluster.settle_time: How long a node must be back before leaders and data move to it.
                 cluster.getOrDefault("settle_time", ClusterSettings.DEFAULT_SETTLE_TIME)));
     }
 
     private static RpcSettings readRpc(ConfigSection cluster) {
+        // cluster.listen (required): The `host:port` for traffic between nodes.
         Address listen = cluster.getValue("listen", Address.class);
         InetAddress listenHost = resolveListenHost(cluster, listen);
+        // cluster.tls (required beyond loopback): The PEM files `certificate`, `key` and `authority` for mutual TLS.
+        // The key is unencrypted PKCS #8, and `authority` can hold several certificates.
         TlsFiles tls = readTls(cluster, true);
+        // cluster.advertise (`cluster.listen`): The address that other nodes dial. It is required with `0.0.0.0`.
         Address advertise = listenHost.isAnyLocalAddress()
                 ? cluster.getValue("advertise", Address.class)
                 : cluster.getOrDefault("advertise", listen);
@@ -229,18 +252,24 @@ public record NodeConfig(
                     "Mutual TLS is required because listen=%s is not loopback. Remedy: create the files with `sentinel-sync certificates`."
                             .formatted(listen));
         }
+        // cluster.thread_count (a quarter of the cores, at least 2): The I/O threads for traffic between nodes.
         int defaultThreadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
         return new RpcSettings(listen, advertise, tls, cluster.getOrDefault("thread_count", defaultThreadCount));
     }
 
     private static GatewaySettings readGateway(ConfigSection gateway, String database) {
+        // gateway.inline_keys: A list of JWKs that verify tokens, such as `{kty: oct, alg: HS256, k: "${KEY}"}`.
         List<String> inlineKeys = gateway.getJsonValues("inline_keys");
+        // gateway.jwks_urls: A list of JWKS URLs. A gateway needs this key or `inline_keys`. See
+        // docs/clients.md#authentication.
         List<URI> jwksUrls = gateway.getValues("jwks_urls", URI.class);
         if (inlineKeys.isEmpty() && jwksUrls.isEmpty()) {
             throw gateway.createMissingKeyError("jwks_urls", "inline_keys");
         }
         gateway.checkValues("inline_keys", inlineKeys, KeyChecks::checkInlineKey);
         gateway.checkValues("jwks_urls", jwksUrls, KeyChecks::checkJwksUrl);
+        // gateway.allow_plain_text_jwks: Allows `http` JWKS URLs beyond loopback, for a network that encrypts the
+        // traffic.
         boolean allowsPlainText = gateway.getOrDefault("allow_plain_text_jwks", false);
         if (!allowsPlainText && jwksUrls.stream().anyMatch(Urls::isPlainTextBeyondLoopback)) {
             throw gateway.createError(
@@ -248,32 +277,49 @@ public record NodeConfig(
                     "A URL beyond loopback has the scheme http, so anyone on its network path could substitute keys and issue tokens. Remedy: use https, or set gateway.allow_plain_text_jwks: true if the network encrypts the traffic.");
         }
         var defaults = GatewaySettings.createDefault(
+                // gateway.listen (required for the role): The `host:port` for clients.
                 gateway.getValue("listen", Address.class),
+                // gateway.tls: The PEM files `certificate` and `key`.
                 readTls(gateway, false),
                 database,
+                // gateway.issuers (any): The accepted values of a token's `iss`. Set it if your provider signs for
+                // other tenants too.
                 new TokenSettings(inlineKeys, jwksUrls, gateway.getValues("issuers", String.class), allowsPlainText));
         return gateway.createSettings(() -> new GatewaySettings(
                 defaults.listen(),
                 defaults.tls(),
                 database,
                 defaults.tokens(),
+                // gateway.thread_count (a quarter of the cores, from 2 to 8; 1 below 4 cores): The threads for
+                // clients' sockets. The first 16,384 HTTP sync streams move to the thread that serves their rule set,
+                // which saves a hand-off for each checkpoint. Further ones stay spread over all threads.
                 gateway.getOrDefault("thread_count", defaults.threadCount()),
+                // gateway.worker_thread_count (half of `thread_count`, from 1 to 4): The threads that encode
+                // downloads.
                 gateway.getOrDefault("worker_thread_count", defaults.workerThreadCount()),
                 SettingsReader.readGatewayLimits(gateway.getSection("limits"))));
     }
 
     private static AdminSettings readAdmin(ConfigSection admin) {
+        // admin.token (required): A secret of at least 16 characters.
+        // admin.previous_token: A further token with full access. See docs/installation.md#rotation.
         List<String> tokens = Stream.concat(
                         Stream.of(readToken(admin, "token")), findToken(admin, "previous_token").stream())
                 .toList();
+        // admin.read_only_token: Another secret, which allows only `GET` requests: metrics, the status, the dashboard
+        // and the inspection of users.
         List<String> readOnlyTokens =
                 findToken(admin, "read_only_token").stream().toList();
         if (readOnlyTokens.stream().anyMatch(tokens::contains)) {
             throw admin.createError(
                     "read_only_token", "Expected a value that differs from the tokens with full access.");
         }
+        // admin.listen (required): The `host:port` for the admin API, the metrics and the dashboard.
         Address listen = admin.getValue("listen", Address.class);
+        // admin.tls (required beyond loopback): The PEM files `certificate` and `key`.
         TlsFiles tls = readTls(admin, false);
+        // admin.allow_plain_text: Allows the admin port without TLS beyond loopback, for a network that encrypts the
+        // traffic, such as a service mesh.
         boolean allowsPlainText = admin.getOrDefault("allow_plain_text", false);
         if (tls == null && !allowsPlainText && !resolveListenHost(admin, listen).isLoopbackAddress()) {
             throw admin.createError(
@@ -281,6 +327,8 @@ public record NodeConfig(
                     "TLS is required because listen=%s is not loopback and requests carry admin.token. Remedy: configure a certificate and key, or set admin.allow_plain_text: true if the network encrypts the traffic."
                             .formatted(listen));
         }
+        // admin.min_free_disk_percent: Below this share of free space on the data disk, status reports
+        // `DISK_NEARLY_FULL`.
         int minFreeDiskPercent = admin.getOrDefault("min_free_disk_percent", DEFAULT_MIN_FREE_DISK_PERCENT);
         if (minFreeDiskPercent < 0 || minFreeDiskPercent > 100) {
             throw admin.createError("min_free_disk_percent", "Expected a value from 0 to 100.");

@@ -12,11 +12,9 @@ import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,18 +138,6 @@ class NodeConfigTest {
                 .hasSize(1);
     }
 
-    @Test
-    void readsExactlyTheDocumentedKeys() throws IOException {
-        ConfigSection root = ConfigSection.createRoot(
-                "config.yaml",
-                new Load(LoadSettings.builder().build()).loadFromString(MINIMAL),
-                Map.of("TOKEN", SECRET));
-        NodeConfig.readRoot(root);
-
-        assertThat(root.listKnownPaths().filter(path -> path.contains(".") && !path.equals("gateway.limits")))
-                .containsExactlyInAnyOrderElementsOf(listDocumentedKeys());
-    }
-
     /** The settings are constructed positionally, so two keys of one type could be swapped. */
     @Test
     void assignsEachKeyToComponentOfSameName() throws Exception {
@@ -160,7 +146,7 @@ class NodeConfigTest {
                 "replicator", NodeConfig::replicator,
                 "storage", NodeConfig::storage,
                 "gateway.limits", config -> config.gateway().limits());
-        for (String path : listDocumentedKeys()) {
+        for (String path : listKeys(readMinimalSections())) {
             String section = path.substring(0, path.lastIndexOf('.'));
             if (sections.containsKey(section)) {
                 String key = path.substring(section.length() + 1);
@@ -201,33 +187,19 @@ class NodeConfigTest {
                 .hasMessageContaining("cluster.failure_timeout: Expected a duration from 450ms to 5s.");
     }
 
-    private static List<String> listDocumentedKeys() throws IOException {
-        List<String> keys = readKeyTable("configuration.md", "# Configuration", "");
-        keys.addAll(readKeyTable("replication.md", "## Settings", "replicator."));
-        keys.addAll(readKeyTable("storage.md", "## Settings", "storage."));
-        keys.addAll(readKeyTable("clients.md", "## Limits", "gateway.limits."));
-        return keys;
+    static ConfigSection readMinimalSections() {
+        ConfigSection root = ConfigSection.createRoot(
+                "config.yaml",
+                new Load(LoadSettings.builder().build()).loadFromString(MINIMAL),
+                Map.of("TOKEN", SECRET));
+        NodeConfig.readRoot(root);
+        return root;
     }
 
-    /** Reads the first column of the first table after {@code heading}. A key without a section has the previous one's. */
-    private static List<String> readKeyTable(String page, String heading, String initialPrefix) throws IOException {
-        List<String> names = Files.readAllLines(Path.of("../../docs", page)).stream()
-                .dropWhile(line -> !line.endsWith(heading))
-                .dropWhile(line -> !line.startsWith("|"))
-                .takeWhile(line -> line.startsWith("|"))
-                .flatMap(row -> Pattern.compile("`([a-z_.]+)`")
-                        .matcher(row.substring(0, row.indexOf('|', 1)))
-                        .results())
-                .map(match -> match.group(1))
+    static List<String> listKeys(ConfigSection root) {
+        return root.listKnownPaths()
+                .filter(path -> path.contains(".") && !path.equals("gateway.limits"))
                 .toList();
-        List<String> keys = new ArrayList<>();
-        String prefix = initialPrefix;
-        for (String name : names) {
-            String path = name.contains(".") ? name : prefix + name;
-            prefix = path.substring(0, path.lastIndexOf('.') + 1);
-            keys.add(path);
-        }
-        return keys;
     }
 
     private NodeConfig readConfig(String text) throws IOException {
