@@ -102,7 +102,11 @@ public final class RequestParser {
                                     MAX_EVALUATED_PARAMETER_LENGTH));
         }
         String clientId = getField(body, "client_id", JsonNodeType.STRING).asText("");
-        return new StreamRequest(Ascii.truncate(clientId, MAX_CLIENT_ID_LENGTH, "..."), positions, context);
+        return new StreamRequest(
+                Ascii.truncate(clientId, MAX_CLIENT_ID_LENGTH, "..."),
+                positions,
+                context,
+                AppMetadata.formatJson(body.path("app_metadata")));
     }
 
     public static long parseCheckpointRequestId(JsonNode body) {

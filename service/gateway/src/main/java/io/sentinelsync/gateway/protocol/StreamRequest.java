@@ -8,12 +8,17 @@ import java.util.Map;
  * A validated stream request.
  *
  * @param positions the client's last operation ID by bucket name. The names grant no access
+ * @param appMetadata a JSON object of strings, or empty
  */
-public record StreamRequest(String clientId, Map<String, Long> positions, RequestContext context) {
+public record StreamRequest(String clientId, Map<String, Long> positions, RequestContext context, String appMetadata) {
     /** A request counts once more against its user's limits for each multiple of this size. */
     public static final int BYTES_PER_WEIGHT = 32 * 1024;
 
     private static final int ELEMENT_OVERHEAD_BYTES = 96;
+
+    public StreamRequest(String clientId, Map<String, Long> positions, RequestContext context) {
+        this(clientId, positions, context, "");
+    }
 
     /** Returns the number of connections as which the request counts, by the memory that a session retains for it. */
     public int computeWeight() {
@@ -21,7 +26,7 @@ public record StreamRequest(String clientId, Map<String, Long> positions, Reques
     }
 
     public int estimateRetainedBytes() {
-        int byteCount = estimateContextBytes(context);
+        int byteCount = estimateContextBytes(context) + appMetadata.length();
         for (String bucket : positions.keySet()) {
             byteCount += ELEMENT_OVERHEAD_BYTES + bucket.length();
         }

@@ -14,7 +14,9 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
+import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.GatewayStatistics;
 import io.sentinelsync.gateway.UserInspection;
@@ -27,6 +29,7 @@ import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.gateway.sync.SyncEnvironment;
 import io.sentinelsync.gateway.transport.ConnectionRegistry;
+import io.sentinelsync.gateway.transport.DeliveryTrackers;
 import io.sentinelsync.gateway.transport.RefusedUsers;
 import io.sentinelsync.gateway.transport.SocketInitializer;
 import io.sentinelsync.gateway.transport.TransportContext;
@@ -51,6 +54,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A node's client endpoint. It follows the rule sets in metadata. Thread-safe; only start and close block. */
@@ -148,6 +152,7 @@ public final class GatewayService implements AutoCloseable {
                 new TransportMetrics(meters, trace),
                 new RefusedUsers(),
                 new UserHistory(settings.limits().maxBufferedBytes() / 8),
+                new DeliveryTrackers(settings.limits().maxBufferedBytes() / 8),
                 threads.encodingExecutor,
                 settings.limits());
         readiness = new ReadinessMonitor(cluster, environment.feeds(), environment.sentinel(), transport, actors);
@@ -237,6 +242,16 @@ public final class GatewayService implements AutoCloseable {
             result = result.thenCombine(actor.inspectUser(cluster.nodeId(), userKey), UserInspection::addConnections);
         }
         return result;
+    }
+
+    /**
+     * Reports each open sync stream, and each one that has closed since the last call. Makes a system call for each open one.
+     *
+     * @param laggingStreams for each stream that is behind the source, the time up to which it has the source's changes. It
+     *     applies until the next call
+     */
+    public void observeClients(Map<StreamId, Long> laggingStreams, Consumer<ClientObservation> consumer) {
+        transport.deliveryTrackers().observeClients(laggingStreams, consumer);
     }
 
     /** Returns the claims, parameters and subscriptions of up to {@code maxCount} sync streams of {@code ruleSet}. */

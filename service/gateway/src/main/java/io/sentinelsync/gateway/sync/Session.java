@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
@@ -15,7 +16,6 @@ import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.RulesError;
 import io.sentinelsync.stream.CommonHead;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * from which stream. Public methods are thread-safe; the others run on the actor's executor.
  */
 public final class Session {
+    /** A session's state, its stream, and whether the gateway receives that stream's checkpoints. */
+    public record Progress(String state, @Nullable StreamId stream, boolean isFeedLive) {}
 
     private static final int NO_REVISION = -1;
     private static final long UNKNOWN_CHECKPOINT_ID = Long.MAX_VALUE;
@@ -41,8 +43,8 @@ public final class Session {
     private final OriginMarkers markers;
     private final SessionCutover cutover;
     private final boolean reportsDataBuckets;
-    private SessionState state = SessionState.CONNECTING;
-    private @Nullable StreamView view;
+    private volatile SessionState state = SessionState.CONNECTING;
+    private volatile @Nullable StreamView view;
     /** The revision of {@link #view} against which the token was checked. */
     private int authorizedRevision = NO_REVISION;
     /** Set if the user was routed to another stream since {@link #view} last served this session. */
@@ -108,6 +110,13 @@ public final class Session {
                     return requireNonNull(finalDescription);
                 },
                 actor.getScheduler()::executeInBackground);
+    }
+
+    public Progress getProgress() {
+        StreamView currentView = view;
+        return currentView == null
+                ? new Progress(state.getLabel(), null, false)
+                : new Progress(state.getLabel(), currentView.getStreamId(), currentView.isLive());
     }
 
     RuleSetActor getActor() {
@@ -324,7 +333,7 @@ public final class Session {
                 view == null ? null : view.getStreamId(),
                 UserInspection.truncateText(clientId),
                 output.describeTransport(),
-                state.name().toLowerCase(Locale.ROOT),
+                state == SessionState.CURRENT ? output.describeDelivery() : state.getLabel(),
                 completedCheckpointId,
                 NANOSECONDS.toMillis(nowNanos - completedAtNanos),
                 view == null ? 0 : view.getHead().checkpointId(),

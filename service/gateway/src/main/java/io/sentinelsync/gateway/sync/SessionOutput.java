@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import java.util.List;
 
@@ -34,4 +35,9 @@ public interface SessionOutput {
     void failResponse(ServiceException failure);
 
     String describeTransport();
+
+    /** Returns the state that operators see for a session that has sent all its lines. */
+    default String describeDelivery() {
+        return ClientObservation.CURRENT;
+    }
 }

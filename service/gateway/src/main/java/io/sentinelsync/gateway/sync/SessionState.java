@@ -1,5 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
+import java.util.Locale;
+
 /** What a session is waiting for. Operators see these names when they inspect a user. */
 enum SessionState {
     /** The linearizable reads of the routing and the stream heads are in progress. */
@@ -19,5 +21,11 @@ enum SessionState {
     /** The user, or the large sessions of the node, have caused too much work recently. */
     THROTTLED,
     CURRENT,
-    CLOSED
+    CLOSED;
+
+    private final String label = name().toLowerCase(Locale.ROOT);
+
+    String getLabel() {
+        return label;
+    }
 }

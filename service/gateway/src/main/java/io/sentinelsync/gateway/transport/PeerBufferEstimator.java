@@ -22,6 +22,11 @@ final class PeerBufferEstimator {
         if (!state.isPeerResponding() || state.acknowledgedBytes() == 0) {
             return state.idleNanos();
         }
+        return -estimateDrainNanos(state, nowNanos);
+    }
+
+    /** Returns the time until the peer's buffer is empty at the latest. It is not positive once that time has passed. */
+    long estimateDrainNanos(TcpSendState state, long nowNanos) {
         if (state.acknowledgedBytes() > acknowledgedBytes) {
             long sentAtNanos = nowNanos - state.idleNanos();
             long remainingNanos = acknowledgedBytes == 0 ? 0 : Math.max(0, drainedAtNanos - sentAtNanos);
@@ -29,6 +34,6 @@ final class PeerBufferEstimator {
             drainedAtNanos = sentAtNanos + remainingNanos + Math.min(addedNanos, MAX_DRAIN_NANOS - remainingNanos);
             acknowledgedBytes = state.acknowledgedBytes();
         }
-        return nowNanos - drainedAtNanos;
+        return acknowledgedBytes == 0 ? 0 : drainedAtNanos - nowNanos;
     }
 }

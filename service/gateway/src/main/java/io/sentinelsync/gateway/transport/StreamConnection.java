@@ -14,7 +14,9 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.gateway.sync.SendBudget;
@@ -80,13 +82,15 @@ abstract class StreamConnection implements SessionOutput {
     @GuardedBy("this")
     private @Nullable Batch queuedBatch;
 
-    private @Nullable Session session;
+    private volatile @Nullable Session session;
+    private volatile @Nullable DeliveryTracker delivery;
     private volatile String ruleSet = "";
     private @Nullable Future<?> startTimer;
 
     private @Nullable PeerBufferEstimator peerBuffer;
 
     private long writtenCheckpointId;
+    private long announcedAtMillis;
     private int pendingWriteCount;
     private int pendingLargeBytes;
     private boolean isStarted;
@@ -123,7 +127,12 @@ abstract class StreamConnection implements SessionOutput {
         context.connections().addStream(this);
         Session opened = caller.actor().openSession(caller.user(), request, this);
         session = opened;
+        var tracker = new DeliveryTracker(context.deliveryTrackers(), this, userId, ruleSet, request);
+        delivery = tracker;
+        channel.pipeline().addFirst("delivery", tracker);
+        context.deliveryTrackers().addTracker(tracker);
         channel.closeFuture().addListener(ignored -> {
+            context.deliveryTrackers().closeTracker(tracker, closeCause);
             context.connections().removeStream(this);
             cancelTimers();
             Futures.logFailure(opened.close()
@@ -215,6 +224,23 @@ abstract class StreamConnection implements SessionOutput {
         return ruleSet;
     }
 
+    @Override
+    public final String describeDelivery() {
+        DeliveryTracker tracker = delivery;
+        // The actor's thread can run the session before openSession has returned.
+        return tracker == null ? ClientObservation.IN_TRANSIT : tracker.describeState();
+    }
+
+    /** Requires an open session. Thread-safe. */
+    final Session.Progress getSessionProgress() {
+        return requireNonNull(session).getProgress();
+    }
+
+    /** Thread-safe. */
+    final boolean hasUnsentLines() {
+        return unsentBytes.get() > 0;
+    }
+
     /** Returns the time for which lines have been waiting with no write completing, or 0. Thread-safe. */
     final long getStalledNanos() {
         return unsentBytes.get() == 0 ? 0 : System.nanoTime() - progressAtNanos;
@@ -295,6 +321,7 @@ abstract class StreamConnection implements SessionOutput {
         // The listener captures values instead of the batch, so that a slow reader does not keep its lines in memory.
         int estimatedSize = batch.estimatedSize;
         int largeSize = batch.largeSize;
+        long completedMillis = trackAnnouncements(batch.lines);
         pendingWriteCount++;
         pendingLargeBytes += largeSize;
         try {
@@ -310,7 +337,12 @@ abstract class StreamConnection implements SessionOutput {
                 releaseBytes(estimatedSize, largeSize);
                 if (!write.isSuccess()) {
                     Futures.ignoreResult(channel.close());
-                } else if (isLast) {
+                    return;
+                }
+                if (completedMillis != 0) {
+                    requireNonNull(delivery).recordWrittenCheckpoint(completedMillis, this, context.metrics());
+                }
+                if (isLast) {
                     writeResponseEnd().addListener(ChannelFutureListener.CLOSE);
                 }
             });
@@ -328,6 +360,19 @@ abstract class StreamConnection implements SessionOutput {
         if (batch.isConfirmation && writtenCheckpointId != previousCheckpointId) {
             context.metrics().recordSocketStage(userId, previousCheckpointId, batch.queuedAtNanos);
         }
+    }
+
+    /** Returns when the last checkpoint that {@code lines} complete was announced, or 0 if they complete none. */
+    private long trackAnnouncements(List<SyncLine> lines) {
+        long completedMillis = 0;
+        for (SyncLine line : lines) {
+            if (line instanceof CheckpointLine) {
+                announcedAtMillis = System.currentTimeMillis();
+            } else if (line instanceof SyncLine.Complete) {
+                completedMillis = announcedAtMillis;
+            }
+        }
+        return completedMillis;
     }
 
     private void releaseBytes(int byteCount, int largeSize) {

@@ -34,6 +34,7 @@ public record TransportContext(
         TransportMetrics metrics,
         RefusedUsers refusedUsers,
         UserHistory userHistory,
+        DeliveryTrackers deliveryTrackers,
         Executor encodingExecutor,
         GatewayLimits limits) {
     /** The codes with which authentication fails only for a token that has a valid signature and issuer. */

@@ -12,14 +12,18 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.stream.ObservedRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** The gateway's counters and timers. */
 public final class TransportMetrics {
     private final FailureCounter requestFailures;
     private final Timer confirmationTimer;
     private final Timer socketStageTimer;
+    private final Timer initialSyncTimer;
+    private final Timer resumedSyncTimer;
     private final TraceLog trace;
     private final Counter sentBytes;
     private final Counter checkpoints;
@@ -29,6 +33,8 @@ public final class TransportMetrics {
         requestFailures = new FailureCounter(registry, "sentinelsync.gateway.errors", "A client's request failed");
         confirmationTimer = registry.timer("sentinelsync.gateway.confirmation");
         socketStageTimer = ConfirmationStage.SOCKET.registerTimer(registry);
+        initialSyncTimer = registerFirstSyncTimer(registry, false);
+        resumedSyncTimer = registerFirstSyncTimer(registry, true);
         sentBytes = registry.counter("sentinelsync.gateway.sent.bytes");
         checkpoints = registry.counter("sentinelsync.gateway.checkpoints");
     }
@@ -54,6 +60,10 @@ public final class TransportMetrics {
         confirmationTimer.record(System.nanoTime() - arrivedAtNanos, NANOSECONDS);
     }
 
+    void recordFirstSync(boolean isResumed, long durationMillis) {
+        (isResumed ? resumedSyncTimer : initialSyncTimer).record(Duration.ofMillis(durationMillis));
+    }
+
     void recordSocketStage(String userId, long previousCheckpointId, long queuedAtNanos) {
         trace.recordEvent(TracePoint.SENT, ObservedRequest.computeUserKey(userId), previousCheckpointId);
         socketStageTimer.record(System.nanoTime() - queuedAtNanos, NANOSECONDS);
@@ -70,5 +80,15 @@ public final class TransportMetrics {
 
     void recordFailure(ServiceException failure) {
         requestFailures.recordFailure(failure);
+    }
+
+    private static Timer registerFirstSyncTimer(MeterRegistry registry, boolean isResumed) {
+        return Timer.builder("sentinelsync.gateway.first.sync")
+                .description("The time from a connect until its first complete checkpoint is written to the socket")
+                .tag("resumed", Boolean.toString(isResumed))
+                .serviceLevelObjectives(LongStream.of(100, 300, 1000, 3000, 10_000, 30_000, 100_000, 300_000, 1_000_000)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(registry);
     }
 }

@@ -25,13 +25,13 @@ class PeerBufferEstimatorTest {
 
     @Test
     void allowsNoDrainTimeForAPeerThatDoesNotRespond() {
-        var state = new TcpSendState(SECONDS.toNanos(20), 1 << 30, false);
+        var state = new TcpSendState(SECONDS.toNanos(20), 1 << 30, 1, SECONDS.toNanos(21));
 
         assertThat(estimator.estimateIdleNanos(state, 0)).isEqualTo(state.idleNanos());
     }
 
     private long estimateIdleSeconds(long acknowledgedKibibytes, long sentAtSeconds, long nowSeconds) {
-        var state = new TcpSendState(SECONDS.toNanos(nowSeconds - sentAtSeconds), acknowledgedKibibytes * 1024, true);
+        var state = new TcpSendState(SECONDS.toNanos(nowSeconds - sentAtSeconds), acknowledgedKibibytes * 1024, 0, 0);
         return NANOSECONDS.toSeconds(estimator.estimateIdleNanos(state, SECONDS.toNanos(nowSeconds)));
     }
 }

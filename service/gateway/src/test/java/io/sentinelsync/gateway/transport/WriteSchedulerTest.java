@@ -115,6 +115,7 @@ class WriteSchedulerTest {
                 new TransportMetrics(new SimpleMeterRegistry(), new TraceLog()),
                 new RefusedUsers(),
                 new UserHistory(limits.maxBufferedBytes()),
+                new DeliveryTrackers(limits.maxBufferedBytes()),
                 workerTasks::add,
                 limits);
     }
