@@ -31,6 +31,8 @@ public enum ReplicatorError implements ErrorCode {
     CHANGE_STREAM_INVALIDATED,
     /** Polling found a drop, a rename or a truncation that the source did not report. */
     COLLECTION_REPLACED,
+    /** The scrubber found a row that differs from the source although no event reported a change. The stream re-snapshots that collection. */
+    SCRUB_FOUND_DIFFERENCE,
     /** Checkpoint requests wait for a scan that excludes changes without events. Checkpoints continue. */
     COLLECTION_SCAN_PENDING,
     /** The stream postpones the scan of a dropped collection, which may be being loaded again. */

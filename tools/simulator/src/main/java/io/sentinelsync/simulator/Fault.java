@@ -24,6 +24,7 @@ import java.util.List;
     @JsonSubTypes.Type(Fault.SkipLostHistory.class),
     @JsonSubTypes.Type(Fault.EarlyEmptyBatches.class),
     @JsonSubTypes.Type(Fault.ReadTimePostImages.class),
+    @JsonSubTypes.Type(Fault.OmitEvents.class),
     @JsonSubTypes.Type(Fault.SilentDatabaseScope.class),
     @JsonSubTypes.Type(Fault.ReportSharded.class),
     @JsonSubTypes.Type(Fault.ReportShardKey.class),
@@ -86,6 +87,9 @@ public sealed interface Fault {
 
     /** Update events carry the document as it is at delivery, as with MongoDB's {@code updateLookup}. */
     record ReadTimePostImages(List<String> streams, Duration duration) implements OfStreams, Timed {}
+
+    /** Cursors pass over the events of the documents whose {@code _id} is one of the strings in {@code documentIds}. */
+    record OmitEvents(List<String> streams, List<String> documentIds, Duration duration) implements OfStreams, Timed {}
 
     /** Cursors with database scope advance their tokens and deliver no events. */
     record SilentDatabaseScope(Duration duration) implements Timed {}

@@ -213,6 +213,15 @@ class FaultTest {
     }
 
     @Test
+    void omitsEventsOfNamedDocuments() {
+        simulator.injectFault(new Fault.OmitEvents(FAULTY, List.of("omitted"), UNTIL_CLEARED));
+        simulator.runServiceCommand("{insert: 'items', documents: [{_id: 'omitted'}, {_id: 1}]}");
+
+        assertThat(faulty.readIds(1)).containsExactly(1);
+        assertThat(healthy.readEvents(2)).hasSize(2);
+    }
+
+    @Test
     void advancesADatabaseScopeCursorWithoutEvents() {
         simulator.injectFault(new Fault.SilentDatabaseScope(UNTIL_CLEARED));
         var stream =

@@ -14,6 +14,7 @@ import io.sentinelsync.control.status.ClusterStatus.SpoolView;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.control.status.NodeReport;
 import io.sentinelsync.control.status.ShardView;
+import io.sentinelsync.control.verify.ScrubStatus;
 import io.sentinelsync.ingest.protocol.SpoolStatus;
 import io.sentinelsync.ingest.protocol.SpoolStatus.Backlog;
 import io.sentinelsync.replicator.StreamStatus;
@@ -57,6 +58,9 @@ public final class StatusCommand implements Callable<Integer> {
             printSpools(status.spools());
         }
         System.out.printf("Feature level: %s.%n", status.featureLevel());
+        if (status.scrub() != null) {
+            System.out.println(formatScrub(status.scrub()));
+        }
         Load load = requireNonNullElse(status.load(), new Load(Instant.EPOCH, 0, 0, null, null, 0));
         System.out.printf(
                 "Sentinel: %.0f writes/s. Confirmations: %.0f/s, p50 %s, p99 %s. Failed requests: %.0f/s.%n%n",
@@ -93,6 +97,18 @@ public final class StatusCommand implements Callable<Integer> {
                             Objects.toString(snapshot.estimatedRemainingSeconds(), "?"));
         }
         return stream.migration() == null ? "" : stream.migration().description();
+    }
+
+    private static String formatScrub(ScrubStatus scrub) {
+        Instant completedAt = scrub.lastCompletedAt();
+        return "Scrubber: %d of about %d documents compared since %s. Last complete pass: %s. Skipped ranges: %d.%s"
+                .formatted(
+                        scrub.documentCount(),
+                        scrub.estimatedDocumentCount(),
+                        scrub.startedAt().truncatedTo(ChronoUnit.SECONDS),
+                        completedAt == null ? "none" : completedAt.truncatedTo(ChronoUnit.SECONDS),
+                        scrub.skippedRangeCount(),
+                        scrub.failure() == null ? "" : " Last failure: " + TextTable.escapeControls(scrub.failure()));
     }
 
     private static void printHealth(ClusterStatus status) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.control.verify.ScrubStatus;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code GET /admin/status}.
  *
  * @param node the node that collected it
+ * @param scrub null until the scrubber has started
  * @param conditions the most severe first
  * @param problems the messages of {@code conditions}
  */
@@ -33,6 +35,7 @@ public record ClusterStatus(
         @Nullable NodeId sentinelWriter,
         List<SpoolView> spools,
         StorageStatus storage,
+        @Nullable ScrubStatus scrub,
         @Nullable Load load,
         List<Condition> conditions,
         @Nullable String health,

@@ -16,6 +16,7 @@ import io.sentinelsync.control.status.ClusterStatus.Load;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.ClusterStatus.SpoolView;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
+import io.sentinelsync.control.verify.ScrubStatus;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.UserInspection;
@@ -106,6 +107,7 @@ public final class StatusCollector {
                 sentinelWriter,
                 spools.join(),
                 storageStatus.join(),
+                ScrubStatus.readFrom(metadata),
                 selectCurrentLoad(load.join()),
                 conditions,
                 ClusterStatus.summarizeHealth(conditions),

@@ -49,6 +49,11 @@ final class Findings {
         this.streamId = streamId;
     }
 
+    /** Row IDs come from users, and a description goes to the log and to a terminal. */
+    static String replaceControlCharacters(String text) {
+        return CharMatcher.javaIsoControl().replaceFrom(text, '?');
+    }
+
     synchronized void addSourceDocuments(int count) {
         sourceDocumentCount += count;
     }
@@ -66,8 +71,7 @@ final class Findings {
     }
 
     synchronized void addDifference(String text) {
-        // Row IDs come from users, and the description goes to the log and to a terminal.
-        String description = CharMatcher.javaIsoControl().replaceFrom(text, '?');
+        String description = replaceControlCharacters(text);
         LOG.error("Difference in streamId={}: {}", streamId, description);
         if (differenceCount++ < MAX_LISTED_DIFFERENCES) {
             differences.add(description);

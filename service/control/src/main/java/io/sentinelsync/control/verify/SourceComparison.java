@@ -19,10 +19,10 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
+import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.FeedEntry;
-import io.sentinelsync.stream.RulesRevisions;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
@@ -41,6 +41,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,26 +70,32 @@ final class SourceComparison implements AutoCloseable {
         this.streamId = stream.id();
         this.rules = rules;
         this.matcher = matcher;
-        Supplier<SentinelEpoch> unusedEpoch = () -> {
-            throw new IllegalStateException("Only change events need the sentinel epoch");
-        };
-        evaluator = new DocumentEvaluator(rules::evaluateDocument, unusedEpoch, unusedEpoch);
+        evaluator = createEvaluator(rules);
         List<StreamHead> heads = Futures.collectAll(stream.listShards().stream().map(feeds::readLatestHead))
                 .join();
-        heads.forEach(head -> checkComparable(head, stream.getLatestRules().revision()));
+        heads.forEach(head -> checkComparable(stream, head));
         followers = stream.listShards().stream()
                 .map(shardId -> new ShardFollower(feeds, shardId, heads.get(shardId.getIndex())))
                 .toList();
     }
 
-    private void checkComparable(StreamHead head, int revision) {
+    static DocumentEvaluator createEvaluator(SyncRules rules) {
+        Supplier<SentinelEpoch> unusedEpoch = () -> {
+            throw new IllegalStateException("Only change events need the sentinel epoch");
+        };
+        return new DocumentEvaluator(rules::evaluateDocument, unusedEpoch, unusedEpoch);
+    }
+
+    /** Throws unless the rows at {@code head} should be those that the latest rules of {@code stream} yield. */
+    static void checkComparable(StreamRecord stream, StreamHead head) {
+        StreamId streamId = stream.id();
         if (head.state() != StreamState.STREAMING) {
             throw new ServiceException(
                     VerificationError.VERIFICATION_NOT_POSSIBLE,
                     "streamId=%s is %s, so its rows are known to be stale. Remedy: wait until it is streaming, or compare only the replicas."
                             .formatted(streamId, head.state()));
         }
-        if (head.rules().published() != revision) {
+        if (head.rules().published() != stream.getLatestRules().revision()) {
             throw new ServiceException(
                     VerificationError.VERIFICATION_NOT_POSSIBLE,
                     "The rules of streamId=%s are changing in place. Remedy: wait until that has ended."
@@ -126,18 +133,44 @@ final class SourceComparison implements AutoCloseable {
         }
     }
 
+    /**
+     * Reads the first documents of {@code range}, from a server that has every write which was logged before the comparison
+     * started. The caller adds their rows to the matcher.
+     */
+    Chunk readCurrentChunk(String collection, KeyRange range, int maxDocumentCount) throws InterruptedException {
+        long checkpointId = awaitFreshCheckpoint();
+        return pollUntil(
+                "a current read of collection=" + collection,
+                () -> source.readChunk(streamId, collection, range, new BsonDocument(), maxDocumentCount),
+                chunk -> parseCheckpointId(chunk.sentinel()) >= checkpointId);
+    }
+
+    /** Throws if rows that were read at {@code heads}, one for each shard, can lack an operation from before the comparison. */
+    void checkCurrent(List<StreamHead> heads) {
+        for (int index = 0; index < heads.size(); index++) {
+            long logIndex = heads.get(index).position().index();
+            long minLogIndex = followers.get(index).initialHead.position().index();
+            if (logIndex < minLogIndex) {
+                throw new ServiceException(
+                        VerificationError.VERIFICATION_NOT_POSSIBLE,
+                        "A member of streamId=%s answered at logIndex=%d, before logIndex=%d."
+                                .formatted(streamId, logIndex, minLogIndex));
+            }
+        }
+    }
+
     /** Call after both scans. Describes each difference, and returns the number of rows that were excluded. */
     long compareRows(Consumer<String> onDifference) throws InterruptedException {
         awaitFreshCheckpoint();
         // A new document that only the earlier rules select has no operation.
         if (followers.stream()
-                .anyMatch(follower -> !follower.followedHead.rules().equals(follower.initialRevisions))) {
+                .anyMatch(follower -> !follower.followedHead.rules().equals(follower.initialHead.rules()))) {
             throw new ServiceException(
                     VerificationError.VERIFICATION_NOT_POSSIBLE,
                     "The rules of streamId=%s were changed in place during the verification. Remedy: repeat it."
                             .formatted(streamId));
         }
-        return matcher.compareRows(onDifference);
+        return matcher.compareRows((identity, description) -> onDifference.accept(description));
     }
 
     @Override
@@ -222,12 +255,12 @@ final class SourceComparison implements AutoCloseable {
 
     /** Passes the changed rows of one shard to the matcher. */
     private final class ShardFollower implements PartitionListener {
-        final RulesRevisions initialRevisions;
+        final StreamHead initialHead;
         final PartitionFeed feed;
         volatile StreamHead followedHead;
 
         ShardFollower(Feeds feeds, ShardId shardId, StreamHead head) {
-            initialRevisions = head.rules();
+            initialHead = head;
             followedHead = head;
             var partitions = new BitSet();
             IntStream.range(0, Buckets.PARTITION_COUNT)

@@ -9,5 +9,7 @@ public enum VerificationError implements ErrorCode {
     /** The stream or the source did not reach a state in which they can be compared. */
     VERIFICATION_NOT_POSSIBLE,
     /** Event: {@code verify} found a difference between the copies, or between them and the source. */
-    VERIFICATION_FOUND_DIFFERENCES
+    VERIFICATION_FOUND_DIFFERENCES,
+    /** A pass of the scrubber has skipped ranges, because a stream was stalled or scanning, or a collection was unreadable. */
+    SCRUB_INCOMPLETE
 }

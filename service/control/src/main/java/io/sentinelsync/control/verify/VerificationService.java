@@ -119,7 +119,7 @@ public final class VerificationService implements AutoCloseable {
 
     private void compareWithSource(StreamRecord stream, Findings findings) throws InterruptedException {
         SyncRules rules = stream.compileRules(stream.getLatestRules(), database);
-        try (var matcher = new RowMatcher(resources, scratchDirectory);
+        try (var matcher = new RowMatcher(new DiskRowRecords(resources, scratchDirectory));
                 var comparison = new SourceComparison(source, feeds, stream, rules, matcher)) {
             comparison.scanSource(findings::addSourceDocuments);
             compareReplicas(

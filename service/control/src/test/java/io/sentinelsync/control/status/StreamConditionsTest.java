@@ -65,6 +65,7 @@ class StreamConditionsTest {
                         List.of(),
                         new StorageStatus(List.of(), 0, 0),
                         null,
+                        null,
                         listConditions(streams.get(0)),
                         null,
                         List.of()));

@@ -65,7 +65,7 @@ class SourceComparisonTest {
         chunks.add(createChunk(100, "equal=1", "stale=2", "missing=1", "racing=2"));
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
-                var matcher = new RowMatcher(resources, directory.resolve("matcher"));
+                var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
                 var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
             comparison.scanSource(documentCount -> {});
             createPuts("equal=1", "stale=1", "surplus=1", "racing=1")
@@ -95,7 +95,7 @@ class SourceComparisonTest {
         chunks.add(createChunk(100, "filtered=1"));
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
-                var matcher = new RowMatcher(resources, directory.resolve("matcher"));
+                var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
                 var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
             comparison.scanSource(documentCount -> revisions = new RulesRevisions(1, 1));
 
@@ -107,7 +107,8 @@ class SourceComparisonTest {
     @Test
     void stopsBeforeRowsCanReachDiskReserve(@TempDir Path directory) {
         try (var resources = new RocksResources(16 << 20);
-                var matcher = new RowMatcher(resources, directory.resolve("matcher"), () -> 3 << 20)) {
+                var matcher =
+                        new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher"), () -> 3 << 20))) {
             Bytes rowKey = Bytes.wrap(new byte[1 << 20]);
             matcher.addStoredRow("first", rowKey, 0);
             matcher.addStoredRow("second", rowKey, 0);

@@ -4,11 +4,14 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.replicator.index.RowCountEstimator;
 import io.sentinelsync.rpc.RetryPolicy;
 import io.sentinelsync.rpc.RpcMethod;
@@ -26,6 +29,7 @@ import java.util.stream.Collectors;
 /** Inspects and controls streams from any node. Thread-safe and non-blocking. */
 public final class ReplicatorClient {
     private static final Duration RESNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration INDEX_PAGE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration ROW_COUNT_TIMEOUT = Duration.ofMinutes(2);
 
     /** The most that a paused node adds to a status. After it, all members are asked. */
@@ -95,19 +99,44 @@ public final class ReplicatorClient {
      * STREAM_UNAVAILABLE or STREAM_RETIRED.
      */
     public CompletableFuture<Void> requestResnapshot(StreamId streamId) {
-        return sendCommand(streamId, ReplicatorRpc.REQUEST_RESNAPSHOT).thenAccept(unused -> {});
+        return sendCommand(streamId, ReplicatorRpc.REQUEST_RESNAPSHOT, shardId -> shardId)
+                .thenAccept(unused -> {});
     }
 
     /** Ends the stream's wait for the reload of dropped collections, and returns whether it was waiting. Fails like {@link #requestResnapshot}. */
     public CompletableFuture<Boolean> endReloadWait(StreamId streamId) {
-        return sendCommand(streamId, ReplicatorRpc.END_RELOAD_WAIT).thenApply(results -> results.contains(true));
+        return sendCommand(streamId, ReplicatorRpc.END_RELOAD_WAIT, shardId -> shardId)
+                .thenApply(results -> results.contains(true));
+    }
+
+    /**
+     * Makes every shard re-snapshot {@code collection}, and completes when that is logged. Fails like {@link #requestResnapshot}, and
+     * if a shard is already scanning. Needs feature level 6.
+     */
+    public CompletableFuture<Void> requestRescan(StreamId streamId, String collection, String difference) {
+        return sendCommand(
+                        streamId,
+                        ReplicatorRpc.REQUEST_RESCAN,
+                        shardId -> new ReplicatorRpc.RescanRequest(shardId, collection, difference))
+                .thenAccept(results -> {
+                    if (results.contains(false)) {
+                        throw new ServiceException(
+                                ReplicatorError.STREAM_UNAVAILABLE,
+                                "streamId=%s is already scanning the source.".formatted(streamId));
+                    }
+                });
+    }
+
+    /** Reads the leader's document index. Fails with STREAM_UNAVAILABLE while the shard is stalled. Needs feature level 6. */
+    public CompletableFuture<IndexPage> readIndexPage(IndexPage.Request request) {
+        return callLeader(request.shardId(), ReplicatorRpc.READ_INDEX_PAGE, request, INDEX_PAGE_TIMEOUT);
     }
 
     /** Returns how many documents have a row in each table; see {@link RowCountEstimator}. Needs feature level 2. */
     public CompletableFuture<Map<OutputTable, Long>> estimateRowCounts(StreamId streamId) {
         return callShards(
                         listShards(streamId),
-                        shardId -> callLeader(shardId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, ROW_COUNT_TIMEOUT))
+                        shardId -> callLeader(shardId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, shardId, ROW_COUNT_TIMEOUT))
                 .thenApply(counts -> counts.stream()
                         .flatMap(Arrays::stream)
                         .collect(Collectors.toMap(
@@ -118,14 +147,19 @@ public final class ReplicatorClient {
      * Waits until every shard has a leader, so that no shard gets a command which another one cannot receive. Sends the
      * command only once, because a repeated one would restart the snapshot.
      */
-    private <R> CompletableFuture<List<R>> sendCommand(StreamId streamId, RpcMethod<ShardId, R> method) {
+    private <Q, R> CompletableFuture<List<R>> sendCommand(
+            StreamId streamId, RpcMethod<Q, R> method, Function<ShardId, Q> requestFactory) {
         List<ShardId> shardIds = listShards(streamId);
         return LEADER_SEARCH
                 .retryCall(unused -> callShards(shardIds, this::findLeader), () -> false)
                 .thenCompose(leaders -> callShards(
                         shardIds,
                         shardId -> cluster.rpc()
-                                .call(leaders.get(shardId.getIndex()).address(), method, shardId, RESNAPSHOT_TIMEOUT)));
+                                .call(
+                                        leaders.get(shardId.getIndex()).address(),
+                                        method,
+                                        requestFactory.apply(shardId),
+                                        RESNAPSHOT_TIMEOUT)));
     }
 
     private List<ShardId> listShards(StreamId streamId) {
@@ -137,9 +171,10 @@ public final class ReplicatorClient {
         return Futures.collectAll(shardIds.stream().map(call));
     }
 
-    private <R> CompletableFuture<R> callLeader(ShardId shardId, RpcMethod<ShardId, R> method, Duration timeout) {
+    private <Q, R> CompletableFuture<R> callLeader(
+            ShardId shardId, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return findLeader(shardId)
-                .thenCompose(leader -> cluster.rpc().call(leader.address(), method, shardId, timeout));
+                .thenCompose(leader -> cluster.rpc().call(leader.address(), method, request, timeout));
     }
 
     private CompletableFuture<Member> findLeader(ShardId shardId) {

@@ -9,6 +9,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.rules.OutputTable;
@@ -39,10 +40,26 @@ final class ReplicatorRpc {
     static final RpcMethod<ShardId, RowCount[]> ESTIMATE_ROW_COUNTS = new RpcMethod<>(
             "replicator.estimateRowCounts", TrafficClass.BULK, STREAM_ID, Codec.ofJson(RowCount[].class));
 
+    /** Needs feature level 6. */
+    static final RpcMethod<IndexPage.Request, IndexPage> READ_INDEX_PAGE = new RpcMethod<>(
+            "replicator.readIndexPage",
+            TrafficClass.BULK,
+            new Codec<>(IndexPage.Request::writeTo, IndexPage.Request::readFrom),
+            new Codec<>(IndexPage::writeTo, IndexPage::readFrom));
+
+    /** Returns false if the shard was already scanning. Needs feature level 6. */
+    static final RpcMethod<RescanRequest, Boolean> REQUEST_RESCAN = new RpcMethod<>(
+            "replicator.requestRescan",
+            TrafficClass.CONTROL,
+            Codec.ofJson(RescanRequest.class),
+            Codec.ofJson(Boolean.class));
+
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     /** A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow}. */
     record MemberProbe(NodeId nodeId, long checkpointId, boolean canLead, boolean isDiskLow) {}
+
+    record RescanRequest(ShardId shardId, String collection, String difference) {}
 
     record RowCount(OutputTable table, long count) {}
 

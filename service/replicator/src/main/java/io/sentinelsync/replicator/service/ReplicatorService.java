@@ -148,6 +148,11 @@ public final class ReplicatorService implements AutoCloseable {
                                 .map(entry -> new ReplicatorRpc.RowCount(entry.getKey(), entry.getValue()))
                                 .toArray(ReplicatorRpc.RowCount[]::new),
                         context.resources().getBlockingPool()));
+        rpc.register(
+                ReplicatorRpc.READ_INDEX_PAGE,
+                request -> CompletableFuture.supplyAsync(
+                        () -> getMember(request.shardId()).readIndexPage(request),
+                        context.resources().getBlockingPool()));
         rpc.register(ReplicatorRpc.PROBE_MEMBER, shardId -> {
             StreamMember member = getMember(shardId);
             long checkpointId = member.getState().head().checkpointId();

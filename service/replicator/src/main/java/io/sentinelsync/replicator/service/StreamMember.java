@@ -22,6 +22,7 @@ import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.index.RowCountEstimator;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
@@ -157,6 +158,21 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
             throw StatusReporter.createNoLeaderError(shardId);
         }
         return RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes);
+    }
+
+    /** Blocks. Only a leader that is not stalled answers, because the index of any other member is known to be behind. */
+    IndexPage readIndexPage(IndexPage.Request request) {
+        LeaderTerm current = term;
+        if (current == null) {
+            throw StatusReporter.createNoLeaderError(shardId);
+        }
+        Reason stall = current.getHealth().stall();
+        if (stall != null) {
+            throw new ServiceException(
+                    ReplicatorError.STREAM_UNAVAILABLE, "streamId=%s is stalled: %s.".formatted(shardId, stall.code()));
+        }
+        AppliedState state = getState();
+        return IndexPage.readIndex(index, state.head(), state.progress().resnapshotCount(), request);
     }
 
     /** Runs {@code command} on the stream's executor. Fails with STREAM_UNAVAILABLE unless this member leads. */

@@ -162,6 +162,7 @@ public final class ChangeStreamCursor implements ServerCursor {
         }
         boolean isSilent = pipeline.hasDatabaseScope() && rules.hasFault(Fault.SilentDatabaseScope.class);
         boolean looksUpDocuments = rules.hasFault(Fault.ReadTimePostImages.class);
+        Set<BsonValue> omittedIds = rules.listOmittedIds();
         while (passedIndex < rules.head().commitIndex() && batch.hasCapacity(0)) {
             DecodedBatch source = batchReader.readBatch(passedIndex);
             if (source == null) {
@@ -176,6 +177,9 @@ public final class ChangeStreamCursor implements ServerCursor {
             }
             for (; passedIndex < source.batch().lastIndex(); passedIndex++) {
                 Event event = source.getEvent(passedIndex + 1);
+                if (!omittedIds.isEmpty() && omittedIds.contains(findDocumentId(event))) {
+                    continue;
+                }
                 if (!offerEvent(batch, looksUpDocuments ? replacePostImage(event) : event, behavior)) {
                     return 0;
                 }
@@ -211,6 +215,12 @@ public final class ChangeStreamCursor implements ServerCursor {
 
     private Position getTokenOrigin(long commitIndex) {
         return resumedPosition != null && commitIndex <= resumedPosition.commitIndex() ? resumedPosition : origin;
+    }
+
+    private static @Nullable BsonValue findDocumentId(Event event) {
+        return RawBson.wrapDocument(event.document)
+                .getDocument("documentKey", new BsonDocument())
+                .get("_id");
     }
 
     private Event replacePostImage(Event event) {

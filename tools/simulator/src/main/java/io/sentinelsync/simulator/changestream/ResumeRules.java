@@ -7,11 +7,23 @@ import io.sentinelsync.simulator.query.ServerCode;
 import io.sentinelsync.simulator.replica.LogHead;
 import io.sentinelsync.simulator.replica.SourceState.InjectedFault;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /** Decides what retention and faults do to the tokens and cursors of one stream. No I/O and no clock. */
 record ResumeRules(LogHead head, String stream, long nowMillis) {
     boolean hasFault(Class<? extends Fault.Timed> type) {
         return !head.state().findFaults(type, stream, nowMillis).isEmpty();
+    }
+
+    /** Returns the {@code _id} of each document whose events the stream's cursors omit. */
+    Set<BsonValue> listOmittedIds() {
+        return head.state().findFaults(Fault.OmitEvents.class, stream, nowMillis).stream()
+                .flatMap(fault -> fault.documentIds().stream())
+                .map(BsonString::new)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the commit index after which a cursor that is opened from {@code token} starts. */

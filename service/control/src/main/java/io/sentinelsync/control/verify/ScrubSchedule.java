@@ -1,0 +1,55 @@
+package io.sentinelsync.control.verify;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+
+/**
+ * Spreads the reads of one pass evenly over {@code interval}. It has no I/O and no clock.
+ *
+ * @param maxBytesPerSecond a limit on the reads, or 0 for none
+ */
+public record ScrubSchedule(Duration interval, long maxBytesPerSecond) {
+    public static final Duration DEFAULT_INTERVAL = Duration.ofDays(7);
+
+    static final int CHUNK_DOCUMENT_COUNT = 2000;
+
+    /** A late pass reads at this period, or at twice its usual rate. So it also ends in a collection that keeps growing. */
+    private static final Duration CATCH_UP_PERIOD = Duration.ofMillis(500);
+
+    private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofSeconds(30);
+    private static final int RETRIES_PER_FAILURE_TIMEOUT = 100;
+
+    /** Returns when the next chunk's share of the interval has passed. */
+    long computeDueMillis(ScrubProgress progress) {
+        return progress.startedAtMillis()
+                + scaleInterval(progress.documentCount() + CHUNK_DOCUMENT_COUNT, progress.estimatedDocumentCount());
+    }
+
+    /** Returns the shortest time from the start of a read of {@code chunkBytes} to the next one. */
+    long computeMinPeriodMillis(ScrubProgress progress, long chunkBytes) {
+        long usualMillis = scaleInterval(CHUNK_DOCUMENT_COUNT, progress.estimatedDocumentCount());
+        return Math.max(
+                Math.min(CATCH_UP_PERIOD.toMillis(), usualMillis / 2),
+                maxBytesPerSecond == 0 ? 0 : 1000 * chunkBytes / maxBytesPerSecond);
+    }
+
+    /** Returns how long a list of the collections and their sizes is used. */
+    long getCatalogLifetimeMillis() {
+        return interval.toMillis() / 100;
+    }
+
+    /** Returns how long the pass waits for a stream or a collection that cannot be compared, before it continues without. */
+    long getFailureTimeoutMillis() {
+        return Comparators.max(interval.dividedBy(100), MIN_FAILURE_TIMEOUT).toMillis();
+    }
+
+    long getRetryDelayMillis() {
+        return getFailureTimeoutMillis() / RETRIES_PER_FAILURE_TIMEOUT;
+    }
+
+    private long scaleInterval(long documentCount, long totalDocumentCount) {
+        return documentCount >= totalDocumentCount
+                ? interval.toMillis()
+                : (long) ((double) interval.toMillis() * documentCount / totalDocumentCount);
+    }
+}

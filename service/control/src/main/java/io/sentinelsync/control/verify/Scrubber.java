@@ -1,0 +1,321 @@
+package io.sentinelsync.control.verify;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.Metadata;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.verify.ScrubProgress.Position;
+import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.index.IndexPage;
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.feed.Feeds;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds rows that differ from the source because no event reported a change, and makes their stream rescan the collection. It
+ * runs on the coordinator, and reads each range once for all streams. No checkpoint or answer depends on it. Not thread-safe.
+ *
+ * <p>I14: It requests a rescan only for a row that differs from a current read of the source, and that has no operation from before
+ * that read until a checkpoint after it. Each pass compares every key with every stream, or counts the range as skipped.
+ */
+final class Scrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+    /** Every update of the metadata reaches all nodes. A new coordinator repeats the reads of this period at most. */
+    private static final long SAVE_PERIOD_MILLIS = 10_000;
+
+    /** An {@code _id} can have megabytes. The metadata keeps an earlier position instead of such a key. */
+    private static final int MAX_SAVED_KEY_LENGTH = 16 << 10;
+
+    /** The calls to the leaders of a stream. */
+    interface StreamAccess {
+        CompletableFuture<IndexPage> readIndexPage(IndexPage.Request request);
+
+        CompletableFuture<?> requestRescan(StreamId streamId, String collection, String difference);
+    }
+
+    private final Metadata metadata;
+    private final EventLog events;
+    private final Source source;
+    private final Feeds feeds;
+    private final StreamAccess access;
+    private final String database;
+    private final ScrubSchedule schedule;
+    private final Counter documentCounter;
+    private final Counter byteCounter;
+    private final Counter differenceCounter;
+    private final Counter skipCounter;
+
+    /** The time of the first of the consecutive failures of each stream, or of the reads of a collection. */
+    private final Map<StreamId, Long> streamFailureMillis = new HashMap<>();
+
+    private @Nullable Long readFailureMillis;
+    private NavigableSet<String> collections = new TreeSet<>();
+    private long listedAtMillis;
+    private ScrubProgress progress = ScrubProgress.startFirstPass(0);
+
+    /** Null unless this node was the coordinator at the last call. */
+    private @Nullable ScrubProgress savedProgress;
+
+    private long savedAtMillis;
+    private long nextReadMillis;
+    private long lastCallMillis;
+
+    Scrubber(
+            Metadata metadata,
+            EventLog events,
+            MeterRegistry meters,
+            Source source,
+            Feeds feeds,
+            StreamAccess access,
+            String database,
+            ScrubSchedule schedule) {
+        this.metadata = metadata;
+        this.events = events;
+        this.source = source;
+        this.feeds = feeds;
+        this.access = access;
+        this.database = database;
+        this.schedule = schedule;
+        documentCounter = meters.counter("sentinelsync.scrubber.documents");
+        byteCounter = meters.counter("sentinelsync.scrubber.source.bytes");
+        differenceCounter = meters.counter("sentinelsync.scrubber.differences");
+        skipCounter = meters.counter("sentinelsync.scrubber.skipped.ranges");
+    }
+
+    /** Compares one range if it is due, and returns the time for the next call. The clock only paces the reads (I2). */
+    long runStep(long nowMillis) throws InterruptedException {
+        MetadataView view = metadata.getView();
+        List<StreamRecord> streams = view.list(StreamRecord.TABLE).stream()
+                .filter(stream -> !stream.sealRequested())
+                .toList();
+        if (!metadata.isCoordinator() || !view.isEnabled(FeatureLevel.LEVEL_6) || streams.isEmpty()) {
+            savedProgress = null;
+            return Long.MAX_VALUE;
+        }
+        if (savedProgress == null || nowMillis < lastCallMillis) {
+            loadProgress(nowMillis);
+        }
+        lastCallMillis = nowMillis;
+        if (nowMillis >= nextReadMillis) {
+            try {
+                advancePass(streams, nowMillis);
+            } catch (RuntimeException e) {
+                LOG.debug(
+                        "The scrubber repeats a range of collection={}",
+                        progress.position().collection(),
+                        e);
+                progress = progress.withFailure(ServiceException.from(e).getMessage());
+                nextReadMillis = nowMillis + schedule.getRetryDelayMillis();
+            }
+        }
+        if (!progress.equals(savedProgress) && nowMillis - savedAtMillis >= SAVE_PERIOD_MILLIS) {
+            saveProgress(nowMillis);
+        }
+        long dueMillis = Math.max(nextReadMillis, schedule.computeDueMillis(progress));
+        return progress.equals(savedProgress) ? dueMillis : Math.min(dueMillis, nowMillis + SAVE_PERIOD_MILLIS);
+    }
+
+    /** Another coordinator's clock can be ahead, and this one can have been set back. */
+    private void loadProgress(long nowMillis) {
+        ScrubProgress stored = metadata.update((latest, changes) -> {
+                    if (latest.get(ScrubProgress.KEY).isEmpty()) {
+                        changes.put(ScrubProgress.KEY, ScrubProgress.startFirstPass(nowMillis));
+                    }
+                })
+                .join()
+                .get(ScrubProgress.KEY)
+                .orElseThrow();
+        progress = stored.withSchedule(Math.min(stored.startedAtMillis(), nowMillis), stored.estimatedDocumentCount());
+        savedProgress = stored;
+        savedAtMillis = 0;
+        listedAtMillis = progress.startedAtMillis();
+        nextReadMillis = 0;
+        collections = new TreeSet<>();
+        streamFailureMillis.clear();
+        readFailureMillis = null;
+    }
+
+    private void saveProgress(long nowMillis) {
+        ScrubProgress saved = progress;
+        if (saved.position().key().length() <= MAX_SAVED_KEY_LENGTH) {
+            metadata.update((latest, changes) -> changes.put(ScrubProgress.KEY, saved))
+                    .join();
+            savedProgress = saved;
+            savedAtMillis = nowMillis;
+        }
+    }
+
+    private void advancePass(List<StreamRecord> streams, long nowMillis) throws InterruptedException {
+        if (nowMillis - listedAtMillis >= schedule.getCatalogLifetimeMillis()
+                || (collections.isEmpty() && nowMillis >= schedule.computeDueMillis(progress))) {
+            listCollections(streams, nowMillis);
+        }
+        if (nowMillis < schedule.computeDueMillis(progress)) {
+            return;
+        }
+        String collection = collections.ceiling(progress.position().collection());
+        if (collection == null) {
+            completePass(nowMillis);
+            return;
+        }
+        if (!collection.equals(progress.position().collection())) {
+            progress = progress.advanceTo(Position.atStartOf(collection), 0, 0);
+        }
+        Chunk chunk;
+        try {
+            chunk = source.readChunk(
+                    streams.get(0).id(),
+                    collection,
+                    new KeyRange(progress.position().decodeKey(), DocumentKey.AFTER_ALL),
+                    new BsonDocument(),
+                    ScrubSchedule.CHUNK_DOCUMENT_COUNT);
+        } catch (SourceException e) {
+            skipCollectionAfterTimeout(streams, e, nowMillis);
+            return;
+        }
+        readFailureMillis = null;
+        documentCounter.increment(chunk.documents().size());
+        byteCounter.increment((double) chunk.countBytes());
+        int skippedCount = compareStreams(streams, collection, chunk, nowMillis);
+        KeyRange remaining = chunk.remainingRange();
+        advanceTo(
+                remaining == null
+                        ? getPositionAfter(collection)
+                        : progress.position().withKey(remaining.start()),
+                chunk.documents().size(),
+                skippedCount);
+        nextReadMillis = nowMillis + schedule.computeMinPeriodMillis(progress, chunk.countBytes());
+    }
+
+    private void listCollections(List<StreamRecord> streams, long nowMillis) {
+        CollectionFilter filter = CollectionFilter.unite(streams.stream()
+                .map(this::compileRules)
+                .map(rules -> CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))
+                .toList());
+        collections = new TreeSet<>(source.listCollectionNames(filter));
+        progress = progress.withSchedule(
+                progress.startedAtMillis(),
+                collections.stream().mapToLong(this::estimateDocumentCount).sum());
+        listedAtMillis = nowMillis;
+    }
+
+    /** A collection that cannot be counted must not stop the comparison of the others. */
+    private long estimateDocumentCount(String collection) {
+        try {
+            return source.estimateDocumentCount(collection);
+        } catch (SourceException e) {
+            LOG.debug("The scrubber cannot count collection={}", collection, e);
+            return 0;
+        }
+    }
+
+    /** Returns the number of streams that were skipped. Throws if a stream has not yet been failing for the timeout. */
+    private int compareStreams(List<StreamRecord> streams, String collection, Chunk chunk, long nowMillis)
+            throws InterruptedException {
+        streamFailureMillis
+                .keySet()
+                .retainAll(streams.stream().map(StreamRecord::id).toList());
+        progress = progress.withFailure(null);
+        int skippedCount = 0;
+        RuntimeException recentFailure = null;
+        for (StreamRecord stream : streams) {
+            try {
+                compareStream(stream, collection, chunk, nowMillis);
+            } catch (RuntimeException e) {
+                if (hasTimedOut(streamFailureMillis.computeIfAbsent(stream.id(), unused -> nowMillis), nowMillis)) {
+                    progress = progress.withFailure(ServiceException.from(e).getMessage());
+                    skippedCount++;
+                } else {
+                    recentFailure = e;
+                }
+            }
+        }
+        if (recentFailure != null) {
+            throw recentFailure;
+        }
+        return skippedCount;
+    }
+
+    /** A rescan compares the whole collection, so a stream gets at most one for each collection and pass. */
+    private void compareStream(StreamRecord stream, String collection, Chunk chunk, long nowMillis)
+            throws InterruptedException {
+        SyncRules rules = compileRules(stream);
+        if (!rules.readsCollection(collection)
+                || progress.position().repairedStreams().contains(stream.id())) {
+            return;
+        }
+        Optional<String> difference = new RangeComparison(
+                        source, feeds, access::readIndexPage, stream, rules, collection)
+                .findDifference(chunk);
+        streamFailureMillis.remove(stream.id());
+        if (difference.isPresent()) {
+            access.requestRescan(stream.id(), collection, difference.get()).join();
+            differenceCounter.increment();
+            progress = progress.advanceTo(progress.position().withRepairedStream(stream.id()), 0, 0);
+            saveProgress(nowMillis);
+        }
+    }
+
+    /** The listing fails while the whole source is unavailable, so an outage skips nothing. */
+    private void skipCollectionAfterTimeout(List<StreamRecord> streams, SourceException failure, long nowMillis) {
+        readFailureMillis = readFailureMillis == null ? nowMillis : readFailureMillis;
+        if (!hasTimedOut(readFailureMillis, nowMillis)) {
+            throw failure;
+        }
+        listCollections(streams, nowMillis);
+        readFailureMillis = null;
+        progress = progress.withFailure(failure.getMessage());
+        advanceTo(getPositionAfter(progress.position().collection()), 0, 1);
+    }
+
+    private void advanceTo(Position next, int documentCount, int skippedCount) {
+        progress = progress.advanceTo(next, documentCount, skippedCount);
+        skipCounter.increment(skippedCount);
+    }
+
+    private void completePass(long nowMillis) {
+        if (progress.skippedRangeCount() > 0) {
+            events.recordEvent(
+                    VerificationError.SCRUB_INCOMPLETE,
+                    null,
+                    "The scrubber's pass could not compare skippedRangeCount=%d ranges, because a stream was stalled or scanning, or a collection was unreadable. The next pass includes them. Remedy: run `verify` for an earlier result."
+                            .formatted(progress.skippedRangeCount()));
+        }
+        progress = progress.startNextPass(nowMillis);
+        saveProgress(nowMillis);
+    }
+
+    private boolean hasTimedOut(long firstFailureMillis, long nowMillis) {
+        return nowMillis - firstFailureMillis >= schedule.getFailureTimeoutMillis();
+    }
+
+    private SyncRules compileRules(StreamRecord stream) {
+        return stream.compileRules(stream.getLatestRules(), database);
+    }
+
+    /** No collection name contains a zero character, so none lies between the two. */
+    private static Position getPositionAfter(String collection) {
+        return Position.atStartOf(collection + '\0');
+    }
+}
