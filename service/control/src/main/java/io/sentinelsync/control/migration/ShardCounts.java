@@ -8,6 +8,7 @@ import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.ShardSizing;
 import io.sentinelsync.rules.runtime.CompiledRules;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Selects and checks the number of stream shards of a deployment. No I/O. */
@@ -49,12 +50,12 @@ final class ShardCounts {
         checkLevel(metadata, count);
         rules.getPlan().findOrderDependentSources().ifPresent(sources -> {
             throw new IllegalArgumentException(
-                    "The queries of %s (line %d) and %s (line %d) can give one row different columns, and with shardCount=%d a client could show either version. Remedy: select the same columns in both, give one a table alias, or deploy with --shards 1."
+                    "In %s, one client row can get different columns or come from different collections, and with shardCount=%d a client could show either version. Remedy: fill each client table from one collection and with the same columns in every query, by changing table aliases if necessary, or deploy with --shards 1."
                             .formatted(
-                                    sources.get(0).ruleName(),
-                                    sources.get(0).line(),
-                                    sources.get(1).ruleName(),
-                                    sources.get(1).line(),
+                                    sources.stream()
+                                            .map(source -> "%s (line %d)".formatted(source.ruleName(), source.line()))
+                                            .distinct()
+                                            .collect(Collectors.joining(" and ")),
                                     count));
         });
         return count;

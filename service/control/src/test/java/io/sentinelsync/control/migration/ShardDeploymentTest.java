@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shard count in deployments, rebuilds and restores. */
@@ -115,6 +116,32 @@ class ShardDeploymentTest {
         assertThat(deployRules(ORDER_DEPENDENT_RULES, 1).streamCreated()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            notes AS items     | memos AS items     | own (line 4) and shared (line 6)
+            notes              | memos AS notes     | own (line 4) and shared (line 6)
+            "notes_%"          | memos AS notes_old | own (line 4) and shared (line 6)
+            "notes_%" AS items | memos              | In own (line 4),
+            """)
+    void refusesTableThatHasRowsOfSeveralCollections(String first, String second, String expectedRules) {
+        assertRefused(replaceCollections(first, second), 2, expectedRules);
+        assertThat(deployRules(replaceCollections(first, second), 1).streamCreated())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            notes AS items | notes AS items
+            notes AS items | memos AS notes
+            notes          | notes AS notes
+            "notes_%"      | "notes_%"
+            "notes_%"      | notes_old
+            """)
+    void acceptsTablesThatHaveRowsOfOneCollection(String first, String second) {
+        assertThat(deployRules(replaceCollections(first, second), 2).streamCreated())
+                .isTrue();
+    }
+
     @Test
     void refusesShardsBelowLevel6() {
         setLevel(metadata, FeatureLevel.LEVEL_5);
@@ -174,6 +201,11 @@ class ShardDeploymentTest {
     void advisesOnlyAHigherCount() {
         assertThat(ShardCounts.formatAdvice(1, 5_000_000_000L, 30_000)).contains("writes/s, --shards 4 is recommended");
         assertThat(ShardCounts.formatAdvice(4, 5_000_000_000L, 30_000)).isEmpty();
+    }
+
+    private static String replaceCollections(String first, String second) {
+        return RULES.replace("notes WHERE owner", first + " WHERE owner")
+                .replace("notes WHERE reader", second + " WHERE reader");
     }
 
     private void assertRefused(String rules, Integer shardCount, String message) {

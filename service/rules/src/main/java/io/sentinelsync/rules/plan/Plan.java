@@ -42,12 +42,13 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
     }
 
     /**
-     * Returns two queries that can put one row into different buckets with different columns. A client shows the version
-     * with the higher operation ID, so such rules need one sequencer for all buckets.
+     * Returns two queries that can put different versions of one client row into different buckets, because they select
+     * other columns or fill one table from several collections. A query with a wildcard can be both of them. A client shows
+     * the version with the higher operation ID, so such rules need one sequencer for all buckets.
      */
     public Optional<List<BucketSource>> findOrderDependentSources() {
         for (int index = 0; index < sources.size(); index++) {
-            for (BucketSource earlier : sources.subList(0, index)) {
+            for (BucketSource earlier : sources.subList(0, index + 1)) {
                 if (dependsOnOrder(earlier, sources.get(index))) {
                     return Optional.of(List.of(earlier, sources.get(index)));
                 }
@@ -60,12 +61,21 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
         RowQuery query = first.query();
         RowQuery other = second.query();
         boolean isSameBucket = first.prefix().equals(second.prefix()) && query.keyCount() == 0;
-        return query.projection() != null
-                && other.projection() != null
-                && !isSameBucket
-                && query.collections().overlapsPattern(other.collections())
-                && query.getTablePattern().overlapsPattern(other.getTablePattern())
-                && !query.projection().equals(other.projection());
+        Projection projection = query.projection();
+        Projection otherProjection = other.projection();
+        if (projection == null
+                || otherProjection == null
+                || isSameBucket
+                || !query.getTablePattern().overlapsPattern(other.getTablePattern())) {
+            return false;
+        }
+        boolean keepCollectionNames = query.getTablePattern().equals(query.collections())
+                && other.getTablePattern().equals(other.collections());
+        boolean readSameCollection = query.collections().equals(other.collections())
+                && !query.collections().isPrefix();
+        return !(keepCollectionNames || readSameCollection)
+                || !projection.columns().equals(otherProjection.columns())
+                || projection.wildcard() != otherProjection.wildcard();
     }
 
     /** Hashes everything that affects rows or buckets, which excludes line numbers. */

@@ -23,12 +23,13 @@ public record AdminRequest(Map<String, String> parameters, Bytes body, boolean i
         return value;
     }
 
-    /** Decodes the JSON body and refuses unknown properties. */
+    /** Decodes the JSON body and refuses unknown properties, and fractions in integer fields. */
     public <T> T decodeBody(Class<T> type) {
         try {
             T value = Json.MAPPER
                     .readerFor(type)
                     .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                     .readValue(body.toArray());
             if (value == null) {
                 throw new ServiceException(CoreError.INVALID_ARGUMENT, "The request body is null.");

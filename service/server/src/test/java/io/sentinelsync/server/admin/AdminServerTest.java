@@ -98,6 +98,7 @@ class AdminServerTest {
             {"cuont": 1}              | the field "cuont" is unknown. The valid fields are count, mode, steps.
             {"steps": [{"cuont": 1}]} | the field "steps.0.cuont" is unknown. The valid fields are count, mode, steps.
             {"count": "many"}         | the field "count" has a value of the wrong type or format.
+            {"count": 2.5}            | the field "count" has a value of the wrong type or format.
             {"mode": "slow"}          | the field "mode" must be one of ["FAST","SAFE"].
             []                        | expected a JSON object.
             ''                        | expected a JSON object.
