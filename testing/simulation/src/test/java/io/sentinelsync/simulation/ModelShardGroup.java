@@ -44,6 +44,9 @@ final class ModelShardGroup {
 
     boolean raisesRetainedCheckpoint = true;
 
+    /** Whether the members' disks agree after every restore. Otherwise they do for half of the leaders. */
+    boolean membersAlwaysAgree;
+
     private final Simulation simulation;
 
     ModelShardGroup(Simulation simulation, ModelRules firstRules, int shardCount) {

@@ -4,6 +4,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.DataLossGate;
@@ -11,6 +12,7 @@ import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.service.SimulatedRecovery;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.StreamFence;
+import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +42,8 @@ final class ModelSupervisor {
                 sentinel,
                 stream.shardId,
                 () -> stream.isRecoveryUnverified,
-                simulation.loop.drawChance(0.5));
+                simulation.loop.drawChance(0.5) || stream.group.membersAlwaysAgree,
+                this::readSibling);
     }
 
     /** Supervises the leader that {@code stream} has just elected, until it crashes. */
@@ -60,7 +63,9 @@ final class ModelSupervisor {
         OptionalLong recoveryBound = recovery.findLowerBoundId(protocol.hasObservedOwnBarrier());
         protocol.observeRuleSet(Math.max(lowerBound, recoveryBound.orElse(0)), 0);
         recovery.coordinateShards(protocol);
-        protocol.setCheckpointsPaused(recoveryBound.isEmpty());
+        StreamHead head = stream.getState().head();
+        protocol.setCheckpointsPaused(
+                recoveryBound.isEmpty() || (recovery.awaitsSiblings(head) && sealedRecord == null));
         boolean shouldSuspend = sentinel.findRefusal().isPresent()
                 || (sealedRecord == null && PausedStreams.isPaused(metadata, stream.id));
         // A scenario also suspends leaders, and the next period must not end that.
@@ -68,12 +73,24 @@ final class ModelSupervisor {
             protocol.setSuspension(shouldSuspend ? SUSPENSION : null);
         }
         isSuspended = shouldSuspend;
+        if (recovery.isVerifiedDuringSiblingScan(head, protocol.hasObservedOwnBarrier(), isSuspended)) {
+            stream.isRecoveryUnverified = false;
+        }
         if (sealedRecord == null) {
             unblockPublication(protocol);
         } else if (prepareSeal(sealedRecord)) {
             protocol.sealStream(nowNanos);
         }
         simulation.loop.scheduleTask(PERIOD, () -> leader.runOnLeader(this::superviseLeader));
+    }
+
+    private SimulatedRecovery.SiblingState readSibling(ShardId shardId) {
+        ModelStream sibling = stream.group.shards.get(shardId.getIndex());
+        StreamHead head = sibling.getState().head();
+        return new SimulatedRecovery.SiblingState(
+                sibling.getLeader() != null && !sibling.getLeader().isCrashed(),
+                head.hasIncompleteSnapshot() && simulation.defect != Defect.RECOVERY_IGNORES_SIBLING_SCAN,
+                simulation.defect == Defect.RECOVERY_IGNORES_SIBLING_CHECKPOINT ? 0 : head.checkpointId());
     }
 
     /** The model's operator accepts every loss of data, so each check for one passes. */

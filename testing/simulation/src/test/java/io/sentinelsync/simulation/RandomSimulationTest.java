@@ -149,6 +149,8 @@ class RandomSimulationTest {
                 "RECOVERY_IGNORES_CLOCK",
                 "COMMON_CHECKPOINT_IS_MINIMUM",
                 "COMMON_CHECKPOINT_IGNORES_NONCE",
+                "RECOVERY_IGNORES_SIBLING_SCAN",
+                "RECOVERY_IGNORES_SIBLING_CHECKPOINT",
                 "RECOVERY_KEEPS_EARLIER_RECORDS",
                 "FIRST_SHARD_ANSWERS_ALONE",
                 "ROUND_IS_NOT_ORDERED",

@@ -60,6 +60,22 @@ class ShardDefectTest {
                 "P4: .* after checkpointId=.*");
     }
 
+    @Test
+    void findsRecoveryThatIgnoresScanOfSibling() {
+        assertFindsDefect(
+                Defect.RECOVERY_IGNORES_SIBLING_SCAN,
+                test -> test.keepsLastCommonCheckpointAfterOneShardRestartsWhileAnotherScans(false),
+                "P5: .* can no longer be read");
+    }
+
+    @Test
+    void findsRecoveryThatIgnoresCheckpointOfSibling() {
+        assertFindsDefect(
+                Defect.RECOVERY_IGNORES_SIBLING_CHECKPOINT,
+                ShardScenarioTest::servesNoEarlierCheckpointAfterOneShardLosesSuffixWhileAnotherScans,
+                "P4: .* after checkpointId=.*");
+    }
+
     private static void assertFindsDefect(Defect defect, Consumer<ShardScenarioTest> scenario, String messagePattern) {
         assertThat(LongStream.rangeClosed(1, SEED_COUNT).anyMatch(seed -> {
                     var test = new ShardScenarioTest(seed);

@@ -315,6 +315,33 @@ class ShardScenarioTest {
         simulation.awaitConvergence();
     }
 
+    /** The lost suffix, if there is one, has only checkpoints from after the start of the scan. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsLastCommonCheckpointAfterOneShardRestartsWhileAnotherScans(boolean losesSuffix) {
+        startStream();
+        group.membersAlwaysAgree = true;
+        ModelStream scanning = getShard(SECOND_OWNER);
+        scanning.getLeader().protocol.setScansPaused(true);
+        scanning.getLeader().requestResnapshot();
+        runWithWrites(Duration.ofSeconds(2));
+        long commonId = group.readHead().orElseThrow().checkpointId();
+        int entryCount = getShard(FIRST_OWNER).entries.size();
+        runWithWrites(Duration.ofSeconds(1));
+
+        group.restoreShard(
+                getShard(FIRST_OWNER),
+                losesSuffix ? entryCount : getShard(FIRST_OWNER).entries.size());
+        simulation.runUntil(() -> !getShard(FIRST_OWNER).isRecoveryUnverified);
+        runWithWrites(Duration.ofSeconds(1));
+
+        if (group.findHead().filter(head -> head.checkpointId() == commonId).isEmpty()) {
+            throw new PromiseChecker.Violation("P5: checkpointId=%d can no longer be read".formatted(commonId));
+        }
+        scanning.getLeader().protocol.setScansPaused(false);
+        simulation.awaitConvergence();
+    }
+
     @Test
     void removesRowsOfDocumentsThatMoveToAnotherShardDuringScan() {
         simulation.chunkDelay = Duration.ofMillis(200);

@@ -124,7 +124,9 @@ final class LeaderTerm implements AutoCloseable {
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
         recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
         coordination = new ShardCoordination(cluster.metadata(), shardId);
-        siblings = new SiblingMonitor(cluster, stream, shardId);
+        var client = new ReplicatorClient(cluster);
+        siblings =
+                new SiblingMonitor(shardId, id -> client.getStatus(id).thenApply(SiblingMonitor.Sibling::fromStatus));
         diskGuard = new DiskGuard(context, shardId, log);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -205,13 +207,10 @@ final class LeaderTerm implements AutoCloseable {
                 failure = null;
             }
             diskGuard.probeMembers();
-            // A shard that scans waits for no other, because two such shards would wait for each other.
-            SiblingMonitor.State siblingState =
-                    log.isRecoveryUnverified() && !member.getState().head().hasIncompleteSnapshot()
-                            ? siblings.pollState()
-                            : SiblingMonitor.State.PUBLISHING;
-            updateProtocol(current, isViewStale, siblingState != SiblingMonitor.State.PUBLISHING);
-            verifyRecoveryByDisks(current, siblingState == SiblingMonitor.State.SCANNING);
+            SiblingMonitor.Decision decision = siblings.pollDecision(
+                    log.isRecoveryUnverified(), member.getState().head());
+            updateProtocol(current, isViewStale, decision != SiblingMonitor.Decision.PUBLISH);
+            verifyRecoveryByDisks(current, decision == SiblingMonitor.Decision.VERIFY_BY_DISKS);
             if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
                 ruleSetProbe = probeRuleSet(current);
             }

@@ -8,13 +8,20 @@ import io.sentinelsync.raft.ReplicatedLog;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.StreamFence;
+import io.sentinelsync.stream.StreamHead;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
-/** Gives the simulation the package-private {@link RecoveryFence}, {@link ShardCoordination} and {@link CheckpointBounds} of one leader. */
+/** Gives the simulation the package-private {@link RecoveryFence}, {@link SiblingMonitor}, {@link ShardCoordination} and {@link CheckpointBounds} of one leader. */
 public final class SimulatedRecovery {
+    /** What a probe reads from another shard. */
+    public record SiblingState(boolean hasLeader, boolean isScanning, long checkpointId) {}
+
     private final Metadata metadata;
+    private final ReplicatedLog log;
+    private final SiblingMonitor siblings;
     private final ShardId shardId;
     private final RecoveryFence recoveryFence;
     private final ShardCoordination coordination;
@@ -25,21 +32,36 @@ public final class SimulatedRecovery {
             SentinelClient sentinel,
             ShardId shardId,
             BooleanSupplier isUnverified,
-            boolean membersAgree) {
+            boolean membersAgree,
+            Function<ShardId, SiblingState> readSibling) {
         this.metadata = metadata;
         this.shardId = shardId;
-        ReplicatedLog log =
-                Reflection.newProxy(ReplicatedLog.class, (proxy, method, arguments) -> switch (method.getName()) {
-                    case "isRecoveryUnverified" -> isUnverified.getAsBoolean();
-                    case "proveLogComplete" -> CompletableFuture.completedFuture(membersAgree);
-                    default -> throw new UnsupportedOperationException(method.getName());
-                });
+        log = Reflection.newProxy(ReplicatedLog.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "isRecoveryUnverified" -> isUnverified.getAsBoolean();
+            case "proveLogComplete" -> CompletableFuture.completedFuture(membersAgree);
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+        siblings = new SiblingMonitor(
+                shardId,
+                readSibling.andThen(state -> CompletableFuture.completedFuture(
+                        new SiblingMonitor.Sibling(state.hasLeader(), state.isScanning(), state.checkpointId()))));
         recoveryFence = new RecoveryFence(metadata, sentinel, log, shardId);
         coordination = new ShardCoordination(metadata, shardId);
     }
 
     public void coordinateShards(StreamProtocol protocol) {
         coordination.updateProtocol(protocol);
+    }
+
+    public boolean awaitsSiblings(StreamHead head) {
+        return siblings.pollDecision(log.isRecoveryUnverified(), head) != SiblingMonitor.Decision.PUBLISH;
+    }
+
+    /** Returns whether the members' disks verify the log because another shard is scanning. */
+    public boolean isVerifiedDuringSiblingScan(StreamHead head, boolean hasObservedBarrier, boolean isSuspended) {
+        return siblings.pollDecision(log.isRecoveryUnverified(), head) == SiblingMonitor.Decision.VERIFY_BY_DISKS
+                && recoveryFence.allowsProofByDisks(head.checkpointId(), hasObservedBarrier, isSuspended)
+                && log.proveLogComplete().join();
     }
 
     public OptionalLong findLowerBoundId(boolean hasObservedBarrier) {
