@@ -3,10 +3,22 @@
 **Symptom.** On DocumentDB, the application renames `staging` to `inbox`, and a client requests a checkpoint. After the bump, the application copies the document to `orders` and drops `inbox`. The answer's checkpoint has the
 document in neither collection. An independent model tester found it on real processes: 12 of 12 trials with a delivery of 100 ms, 6 of 6 with a paused stream, and 0 of 8 without a delay. Release 0.5.0 has it too.
 
-**Cause.** A listing after a bump cannot vouch for that bump's checkpoint, because the stream never sees a collection that appears and disappears between two listings.
+**Cause.** A listing after a bump cannot vouch for that bump's checkpoint, because the stream never sees a collection that appears and disappears between two listings. A scan cannot either: a `$out` can empty the collection before it.
 
-**Fixed in part.** The listing beside the bump had added a further way, 8 of 12 trials with a listing that was delayed by 30 ms. The bump now waits for the listing whenever the rules can select a collection that does not exist.
-The simulation's rules have a wildcard, so only `RoundRunnerTest` and the cluster tests still run a listing beside a bump.
+**Fix.** It applies while the rules have a wildcard, name an absent collection, or a collection awaits its scan.
 
-**Open.** A further round or a catalog check still answers with the first bump's ID. Under such rules, the answer should have the ID of the bump that follows that listing.
-There is no test yet: in a first simulated scenario, the stream logged a later checkpoint in the same entry, which hid the fault.
+1. The bump waits for its round's listing. The listing beside the bump had added a further way, 8 of 12 trials with a listing that was delayed by 30 ms.
+2. A request that needs a further round or a catalog check is not answered with its first bump. Once it is verified, the stream sends its stamp again, and that bump answers it without another check (`IncompleteCheckpoints`).
+   The usual path is unchanged, and these slower paths take one more bump and delivery.
+
+| Rejected | Why |
+|---|---|
+| Answer with the ID of the check's barrier | The answer must be a bump with the request's nonce (I1), and the shards of a stream have different barriers (S3) |
+| Leave the repetition to the gateway, as for an event before a scan | It resends after 500 ms at the earliest. That case now uses the stream's repetition too |
+| Forget a nonce once it is answered | Two streams of a rule set would take each other's repetitions for new requests, and repeat them without end |
+
+**Tests.** All 15 cases of `ShortLivedCollectionTest` gave an early answer before the fix. An earlier scenario had hidden the fault, because the stream logged a later checkpoint in the answer's entry. A write directly before the bump
+makes it log that bump's checkpoint first. A third of the seeds of `RandomSimulationTest` with one shard and no clients, and two thirds of `RandomRoundTest`, now have rules without a wildcard, so that a listing runs beside its bump.
+
+**What remains.** A migration's candidate that is fenced again while its check runs publishes the last checkpoint below the new fence, which can precede that check's listing. A wrong answer then also needs a gateway that has missed
+the cutover. Requiring a later checkpoint would keep a stream with slow checks from ever publishing.

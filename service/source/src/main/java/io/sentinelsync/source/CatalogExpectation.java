@@ -59,7 +59,7 @@ public final class CatalogExpectation {
 
     /** Returns whether the filter can select a collection beyond those of {@link #getIdentities}. */
     boolean allowsNewCollection() {
-        return !filter.prefixes().isEmpty() || !identities.keySet().containsAll(filter.names());
+        return filter.canSelectOtherThan(identities::containsKey);
     }
 
     public void writeTo(BinaryWriter writer) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 
 /**
@@ -32,6 +33,11 @@ public record CollectionFilter(List<String> names, List<String> prefixes, Map<St
     public boolean covers(CollectionFilter other) {
         return other.names.stream().allMatch(this::hasNameOrPrefix)
                 && other.prefixes.stream().allMatch(this::hasPrefixOf);
+    }
+
+    /** Returns whether this filter can select a collection for which {@code isKnown} is false. */
+    public boolean canSelectOtherThan(Predicate<String> isKnown) {
+        return !prefixes.isEmpty() || !names.stream().allMatch(isKnown);
     }
 
     public CollectionFilter withDocumentFilters(Function<String, BsonDocument> filterLookup) {

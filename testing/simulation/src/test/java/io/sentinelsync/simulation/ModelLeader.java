@@ -217,6 +217,11 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
+    public void repeatRequest(ObservedRequest request) {
+        simulation.sendStamp(new Stamp.CheckpointRequest(Simulation.RULE_SET, request.userKey(), request.nonce()));
+    }
+
+    @Override
     public void requestRound(long nonce) {
         // Both messages use one connection.
         lastRegistration.thenRun(

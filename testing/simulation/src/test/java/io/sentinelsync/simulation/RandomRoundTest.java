@@ -3,6 +3,7 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.sentinelsync.source.CollectionFilter;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -71,7 +72,13 @@ class RandomRoundTest {
         void runBursts() {
             source.maxReadLagCommits = loop.drawElement(List.of(0, 0, 5));
             double messageFaultProbability = loop.drawElement(List.of(0.0, 0.1));
-            simulation.addStream(ModelDocument.ALL_OWNERS);
+            // Without a wildcard or an absent collection, a round's listing runs beside its bump.
+            simulation.addStream(
+                    ModelDocument.ALL_OWNERS,
+                    loop.drawElement(List.of(
+                            ModelSource.ALL_COLLECTIONS,
+                            CollectionFilter.of(COLLECTIONS, List.of()),
+                            CollectionFilter.of(COLLECTIONS, List.of()))));
             for (int burst = 0; burst < BURST_COUNT; burst++) {
                 String collection = loop.drawElement(COLLECTIONS);
                 for (int count = loop.getRandom().nextInt(1, 6); count > 0; count--) {
@@ -104,7 +111,8 @@ class RandomRoundTest {
                         simulation.truncateCollection(collection);
                         request.run();
                     },
-                    () -> renameOver(collection));
+                    () -> renameOver(collection),
+                    () -> simulation.moveCollectionSilently(collection, null));
             loop.drawElement(steps).run();
         }
 

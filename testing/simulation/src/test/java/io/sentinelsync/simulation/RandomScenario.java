@@ -159,9 +159,13 @@ final class RandomScenario {
             simulation.addShardedStream(ModelDocument.ALL_OWNERS, loop.drawElement(simulation.shardCounts));
             return;
         }
-        simulation.addStream(ModelDocument.ALL_OWNERS);
+        // Without a wildcard or an absent collection, a round's listing runs beside its bump.
+        CollectionFilter filter =
+                seed % 3 == 0 ? CollectionFilter.of(COLLECTIONS, List.of()) : ModelSource.ALL_COLLECTIONS;
+        simulation.addStream(ModelDocument.ALL_OWNERS, filter);
         if (loop.drawChance(0.5)) {
-            loop.scheduleTask(loop.drawDuration(loop.drawChance(0.5) ? 200 : 4000), () -> simulation.addStream(1));
+            loop.scheduleTask(
+                    loop.drawDuration(loop.drawChance(0.5) ? 200 : 4000), () -> simulation.addStream(1, filter));
         }
     }
 

@@ -226,6 +226,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
+    public void repeatRequest(ObservedRequest request) {
+        context.sentinel().requestCheckpoint(ruleSet, request.userKey(), request.nonce());
+    }
+
+    @Override
     public void reportDamage(long epoch, String reason) {
         context.sentinel().reportDamage(epoch, reason);
     }

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Usually the round before a request's bump verifies it; see {@link RoundTracker}. For the other requests, a check that
  * follows the request's sentinel event must show one shard, the identities that the stream has recorded, and the {@link
  * ReferenceKey} of each collection. A new collection that it lists can be the target of a rename, so its scan must end too,
- * whatever events it has had. One check reads the source at a time, and serves all earlier requests.
+ * whatever events it has had. One check reads the source at a time, and serves all earlier requests. It cannot find a collection
+ * that has disappeared since their bumps; see {@link IncompleteCheckpoints}.
  *
  * <p>A reference key that exists can have been inserted again since the requests. Their answers therefore wait for a barrier that follows
  * the check, by which the stream has seen that insert.
@@ -177,6 +178,9 @@ final class AnswerGate {
                         .forEach(collection -> provenCounters.put(collection, lastSentinelCounter));
                 pending.setProvenCounters(provenCounters);
             }
+        }
+        if (ranges.getCount() > 0 || effects.getCollectionFilter().canSelectOtherThan(catalog::hasIdentity)) {
+            sequencer.markCollectionsUnlisted();
         }
         return rounds.observeSentinel(sentinel);
     }

@@ -330,7 +330,7 @@ final class CatalogMonitor {
     /** Answers every request that a checkpoint covers, if the source reports all changes. */
     void answerWithoutCheck() {
         if (!pollHealth.hasSilentChanges()) {
-            sequencer.answerRequests(sequencer.getHighestCounter());
+            sequencer.answerAllRequests();
         }
     }
 

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -59,15 +58,7 @@ final class Sequencer {
     /** The checkpoint ID of the last covered request that needs a check. */
     private long lastUnverifiedId;
 
-    /** The checkpoints through this ID can lack rows of the source, so they are no answers. */
-    private long lastIncompleteId;
-
-    /**
-     * By the nonce of each discarded request, {@link #lastIncompleteId} at that time. A check and its scans have followed the request
-     * by then, so later marks do not apply to its repetition. Otherwise a series of new collections would stop all answers.
-     */
-    private final Map<Long, Long> incompleteIdsByNonce = new LinkedHashMap<>();
-
+    private final IncompleteCheckpoints incomplete;
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
     private List<Operation> operations = new ArrayList<>();
     private long pendingBytes;
@@ -98,11 +89,13 @@ final class Sequencer {
             String ruleSet,
             StreamProgress logged,
             IndexOverlay index,
-            Consumer<ObservedRequest> answerListener) {
+            Consumer<ObservedRequest> answerListener,
+            Consumer<ObservedRequest> requestRepeater) {
         this.ruleSet = ruleSet;
         listsRequests = shardId.getIndex() == 0;
         this.index = index;
         this.answerListener = answerListener;
+        incomplete = new IncompleteCheckpoints(requestRepeater);
         state = logged.state();
         rules = logged.rules();
         lastOpId = logged.lastOpId();
@@ -178,11 +171,16 @@ final class Sequencer {
                 || unansweredRequests.size() + coveredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
             return;
         }
+        boolean needsCheck = false;
         for (Stamp.CheckpointRequest request : sentinel.requests()) {
             if (request.ruleSet().equals(ruleSet)) {
-                unansweredRequests.add(
-                        new ObservedRequest(request.userKey(), request.nonce(), sentinel.getCheckpointId()));
+                var observed = new ObservedRequest(request.userKey(), request.nonce(), sentinel.getCheckpointId());
+                unansweredRequests.add(observed);
+                needsCheck = needsCheck || !incomplete.isCheckedRepetition(observed);
             }
+        }
+        if (!needsCheck && hasOwnRequests()) {
+            verifyOwnRequests();
         }
     }
 
@@ -230,16 +228,13 @@ final class Sequencer {
                 && (coveredRequests.element().checkpointId() <= lastId
                         || verifiedIds.contains(coveredRequests.element().checkpointId()))) {
             ObservedRequest request = coveredRequests.remove();
-            if (request.checkpointId() > incompleteIdsByNonce.getOrDefault(request.nonce(), lastIncompleteId)) {
-                incompleteIdsByNonce.remove(request.nonce());
+            boolean isComplete =
+                    incomplete.isComplete(request.checkpointId(), verifiedIds.contains(request.checkpointId()));
+            if (isComplete || incomplete.isCheckedRepetition(request)) {
                 answerListener.accept(request);
-                addAnswer(request);
+                addAnswer(request, isComplete);
             } else {
-                incompleteIdsByNonce.putIfAbsent(request.nonce(), lastIncompleteId);
-                if (incompleteIdsByNonce.size() > MAX_UNANSWERED_REQUESTS) {
-                    incompleteIdsByNonce.remove(
-                            incompleteIdsByNonce.keySet().iterator().next());
-                }
+                incomplete.repeatRequest(request, CheckpointIds.fromCounter(highestCounter));
             }
         }
         ObservedRequest oldest = coveredRequests.isEmpty() ? unansweredRequests.peek() : coveredRequests.peek();
@@ -248,11 +243,10 @@ final class Sequencer {
                 .clear();
     }
 
-    /** At or below {@link #lastIncompleteId}, only the repeated requests of a bump are answered, so they are listed (S3). */
-    private void addAnswer(ObservedRequest request) {
-        ObservedRequest answer = listsRequests || request.checkpointId() <= lastIncompleteId
-                ? request
-                : ObservedRequest.forWholeBump(request.checkpointId());
+    /** An incomplete checkpoint answers only the repeated requests of its bump, so those are listed (S3). */
+    private void addAnswer(ObservedRequest request, boolean isComplete) {
+        ObservedRequest answer =
+                listsRequests || !isComplete ? request : ObservedRequest.forWholeBump(request.checkpointId());
         if (!answer.coversWholeBump() || !answer.equals(Iterables.getLast(answeredRequests, null))) {
             answeredRequests.add(answer);
             pendingBytes += 24;
@@ -260,11 +254,22 @@ final class Sequencer {
     }
 
     /**
-     * Reports that the checkpoints so far can lack a row. Their requests are discarded when they would be answered, and the
-     * gateways then repeat them. Until then they still make the scan urgent that they wait for.
+     * Reports that the checkpoints so far can lack a row. Their requests are repeated when they would be answered. Until then
+     * they still make the scan urgent that they wait for.
      */
     void markCheckpointsIncomplete() {
-        lastIncompleteId = CheckpointIds.fromCounter(highestCounter);
+        incomplete.markIncomplete(CheckpointIds.fromCounter(highestCounter));
+    }
+
+    /** Reports that a rename can have brought a collection before the last sentinel event, which the stream has not scanned. */
+    void markCollectionsUnlisted() {
+        incomplete.setLastUnlistedId(CheckpointIds.fromCounter(highestCounter));
+    }
+
+    /** Answers every covered request of a source that reports all changes. */
+    void answerAllRequests() {
+        incomplete.setLastUnlistedId(0);
+        answerRequests(highestCounter);
     }
 
     /** Returns whether the sentinel event that was just observed has requests for this stream. */

@@ -54,6 +54,9 @@ public interface StreamEffects {
     /** Requests a bump that carries {@code nonce} and follows a round for the registered expectation. */
     void requestRound(long nonce);
 
+    /** Requests a further bump that carries a client's {@code request}. */
+    void repeatRequest(ObservedRequest request);
+
     void readChunk(long scanId, ChunkRequest request);
 
     /** Runs {@code comparison} on another thread, and fetches the rows that it needs from the chunk's worker. */

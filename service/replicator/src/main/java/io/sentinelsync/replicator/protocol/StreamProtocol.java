@@ -91,7 +91,8 @@ public final class StreamProtocol {
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex);
-        sequencer = new Sequencer(shardId, ruleSet, applied.progress(), index, effects::recordAnswer);
+        sequencer = new Sequencer(
+                shardId, ruleSet, applied.progress(), index, effects::recordAnswer, effects::repeatRequest);
         log = new LogWriter(applied, sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
         cursor = new CursorSupervisor(

@@ -33,7 +33,7 @@ class CheckpointRecorderTest {
     private final IndexOverlay overlay = new IndexOverlay(index);
     private final CheckpointHistory history = new CheckpointHistory(index);
     private final Sequencer sequencer =
-            new Sequencer(SHARD_ID, "default", StreamProgress.INITIAL, overlay, answer -> {});
+            new Sequencer(SHARD_ID, "default", StreamProgress.INITIAL, overlay, answer -> {}, request -> {});
     private boolean isRecoveryUnverified;
     private CheckpointRecorder recorder = createRecorder();
 

@@ -39,7 +39,12 @@ class SequencerTest {
     };
 
     private final Sequencer sequencer = new Sequencer(
-            new ShardId(100), "default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
+            new ShardId(100),
+            "default",
+            StreamProgress.INITIAL,
+            new IndexOverlay(EMPTY_INDEX),
+            answer -> {},
+            request -> {});
 
     @BeforeEach
     void publishFirstCheckpoint() {
@@ -190,7 +195,12 @@ class SequencerTest {
 
     private static int computeBucketChecksum(String... contents) {
         var newSequencer = new Sequencer(
-                new ShardId(100), "default", StreamProgress.INITIAL, new IndexOverlay(EMPTY_INDEX), request -> {});
+                new ShardId(100),
+                "default",
+                StreamProgress.INITIAL,
+                new IndexOverlay(EMPTY_INDEX),
+                answer -> {},
+                request -> {});
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
         return newSequencer.finishEntry(0, null).operations().stream()
                 .mapToInt(Operation::checksum)
