@@ -123,8 +123,11 @@ final class PromiseChecker {
 
     /** Returns whether every request is answered and clients have the source's current documents, with no exemption. */
     boolean hasConverged() {
-        return unansweredRequests.isEmpty()
-                && head.state() == StreamState.STREAMING
+        return unansweredRequests.isEmpty() && hasCurrentRows();
+    }
+
+    boolean hasCurrentRows() {
+        return head.state() == StreamState.STREAMING
                 && rules.revision() == revisions.size() - 1
                 && publishedRows.equals(computeRows(source.getLastCommit()));
     }

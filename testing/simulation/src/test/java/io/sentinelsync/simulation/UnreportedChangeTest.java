@@ -7,12 +7,14 @@ import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -111,7 +113,10 @@ class UnreportedChangeTest extends ScenarioTestBase {
         assertAnswerAwaitsScan();
 
         stream.getLeader().protocol.setScansPaused(false);
-        assertAnswerEqualsSource();
+        long nonce = stream.requestCheckpoint();
+        simulation.runUntil(() -> stream.checker.isAnswered(nonce));
+        // The earlier requests can still await the bump that repeats them.
+        assertThat(stream.checker.hasCurrentRows()).isTrue();
         assertThat(findStall()).isNull();
         assertConvergesWithoutResnapshot();
     }
@@ -322,8 +327,11 @@ class UnreportedChangeTest extends ScenarioTestBase {
         assertThat(source.wasRestored()).isTrue();
     }
 
+    /** Rules that can select a further collection need a later bump; see {@link ShortLivedCollectionTest}. */
     @Test
     void answersRequestWithCheckThatPrecedesItsLaggingEvent() {
+        stream.changeRules(CollectionFilter.of(List.of(ORDERS), List.of()), Map.of());
+        simulation.awaitConvergence();
         startLag();
         long nonce = stream.requestCheckpoint();
         loop.runFor(Duration.ofSeconds(5));
