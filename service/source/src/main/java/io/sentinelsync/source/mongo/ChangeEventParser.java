@@ -33,6 +33,7 @@ final class ChangeEventParser {
         INSERT,
         WRITE,
         DELETE,
+        REORDERED,
         OTHER
     }
 
@@ -63,6 +64,11 @@ final class ChangeEventParser {
                 postImage = field.getType() == BsonType.DOCUMENT ? field.getValue() : null;
                 isExcluded = field.getType() == BsonType.BOOLEAN;
             }
+        }
+        if (effect == Effect.REORDERED) {
+            return createDiscontinuity(
+                    event,
+                    "A delete and an insert of one _id under different shard keys may have arrived in reverse order");
         }
         if (effect == Effect.OTHER || token == null || namespace == null || documentKey == null) {
             return createDiscontinuity(event, "The source reported an event that is not a document write");
@@ -96,7 +102,13 @@ final class ChangeEventParser {
         if (operationType.hasString("update") || operationType.hasString("replace")) {
             return Effect.WRITE;
         }
-        return operationType.hasString("delete") ? Effect.DELETE : Effect.OTHER;
+        if (operationType.hasString("delete")) {
+            return Effect.DELETE;
+        }
+        return operationType.hasString(ShardEvent.REORDERED_INSERT)
+                        || operationType.hasString(ShardEvent.REORDERED_DELETE)
+                ? Effect.REORDERED
+                : Effect.OTHER;
     }
 
     private CollectionName getCollectionName(Bytes utf8) {

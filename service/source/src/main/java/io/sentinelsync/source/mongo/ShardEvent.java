@@ -8,6 +8,10 @@ import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonType;
@@ -32,8 +36,18 @@ record ShardEvent(
         @Nullable Bytes postImage) {
     static final long NO_TRANSACTION = 0;
 
+    /**
+     * The {@code operationType} of a write that may be delivered in the wrong order with one of the same {@code _id} on another
+     * source shard. It becomes a discontinuity, so the streams scan its collection.
+     */
+    static final String REORDERED_INSERT = "reorderedInsert";
+
+    static final String REORDERED_DELETE = "reorderedDelete";
+
     private static final Bytes INSERT = Bytes.fromUtf8("insert");
     private static final Bytes DELETE = Bytes.fromUtf8("delete");
+    private static final Bytes REORDERED_INSERT_UTF8 = Bytes.fromUtf8(REORDERED_INSERT);
+    private static final Bytes REORDERED_DELETE_UTF8 = Bytes.fromUtf8(REORDERED_DELETE);
     private static final Bytes SENTINEL_COLLECTION = Bytes.fromUtf8(SentinelStore.COLLECTION);
 
     /** Also reads the transaction of any other document with the fields {@code lsid} and {@code txnNumber}. */
@@ -71,11 +85,15 @@ record ShardEvent(
     }
 
     boolean isInsert() {
-        return operation.equals(INSERT);
+        return operation.equals(INSERT) || operation.equals(REORDERED_INSERT_UTF8);
     }
 
     boolean isDelete() {
-        return operation.equals(DELETE);
+        return operation.equals(DELETE) || operation.equals(REORDERED_DELETE_UTF8);
+    }
+
+    boolean isReordered() {
+        return operation.equals(REORDERED_INSERT_UTF8) || operation.equals(REORDERED_DELETE_UTF8);
     }
 
     boolean isSentinelWrite() {
@@ -97,9 +115,65 @@ record ShardEvent(
         return CollectionScanner.parseKey(requireNonNull(documentKey));
     }
 
+    /** Identifies the collection and the {@code _id} of a document write. */
+    long computeIdHash() {
+        return collection.computeHash() * 31 + getId().bytes().computeHash();
+    }
+
+    /** Identifies the collection and {@code key}, whatever the order of its fields. */
+    long computeKeyHash(Map<String, DocumentKey> key) {
+        long hash = collection.computeHash();
+        for (Map.Entry<String, DocumentKey> field : key.entrySet()) {
+            hash += field.getValue().bytes().computeHash()
+                    * (2L * field.getKey().hashCode() + 1);
+        }
+        return hash;
+    }
+
+    /** Returns whether the key of a document write has a field besides {@code _id}. */
+    boolean hasShardKey() {
+        BsonScanner field = RawBson.scanDocument(requireNonNull(documentKey));
+        return field.nextElement() && field.nextElement();
+    }
+
+    /** Returns the fields of {@link #documentKey} by their paths. */
+    Map<String, DocumentKey> readDocumentKey() {
+        Map<String, DocumentKey> key = new HashMap<>();
+        for (BsonScanner field = RawBson.scanDocument(requireNonNull(documentKey)); field.nextElement(); ) {
+            key.put(field.getName().toUtf8(), DocumentKey.fromElement(field));
+        }
+        return key;
+    }
+
+    /** Like {@link #readDocumentKey}, for those of {@code paths} that the {@link #postImage} has. */
+    Map<String, DocumentKey> readPostImageKey(Set<String> paths) {
+        Map<String, DocumentKey> key = new HashMap<>();
+        for (String path : paths) {
+            findValue(RawBson.scanDocument(requireNonNull(postImage)), path).ifPresent(value -> key.put(path, value));
+        }
+        return key;
+    }
+
     /** Returns the event with another {@code operationType}. */
     Bytes replaceOperation(String newOperation) {
         return RawBson.replaceFields(raw, new BsonDocument("operationType", new BsonString(newOperation)));
+    }
+
+    /** {@code path} has dots between the names of nested documents. A shard key cannot pass through an array. */
+    private static Optional<DocumentKey> findValue(BsonScanner field, String path) {
+        int dotIndex = path.indexOf('.');
+        Bytes name = Bytes.fromUtf8(dotIndex < 0 ? path : path.substring(0, dotIndex));
+        while (field.nextElement()) {
+            if (field.getName().equals(name)) {
+                if (dotIndex < 0) {
+                    return Optional.of(DocumentKey.fromElement(field));
+                }
+                return field.getType() == BsonType.DOCUMENT
+                        ? findValue(field.scanChildren(), path.substring(dotIndex + 1))
+                        : Optional.empty();
+            }
+        }
+        return Optional.empty();
     }
 
     private static Bytes readCollection(BsonScanner namespace) {

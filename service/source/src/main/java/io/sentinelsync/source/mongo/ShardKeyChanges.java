@@ -1,21 +1,15 @@
 package io.sentinelsync.source.mongo;
 
-import static java.util.Objects.requireNonNull;
-
-import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.RawBson;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +37,8 @@ final class ShardKeyChanges {
         final Map<Map<String, DocumentKey>, Integer> lastIndexes = new HashMap<>();
 
         boolean lacksPostImage;
+        boolean hasReorderedInsert;
+        boolean hasReorderedDelete;
         int eventCount;
         int nextIndex;
     }
@@ -76,13 +72,12 @@ final class ShardKeyChanges {
         visitHistories(
                 events,
                 (event, history) ->
-                        history.keyFields.addAll(readDocumentKey(event).keySet()));
+                        history.keyFields.addAll(event.readDocumentKey().keySet()));
         visitHistories(events, ShardKeyChanges::replayEvent);
     }
 
     static long computeHash(ShardEvent event) {
-        return (event.transactionId() * 31 + event.collection().computeHash()) * 31
-                + event.getId().bytes().computeHash();
+        return event.transactionId() * 31 + event.computeIdHash();
     }
 
     /** Takes the events in their order, and returns what replaces {@code raw}, or null if it is omitted. */
@@ -106,10 +101,12 @@ final class ShardKeyChanges {
         }
         if (liveIndexes.isEmpty()) {
             // Another write can insert the _id again as soon as one source shard has committed.
-            return index == 0 ? event.replaceOperation("delete") : null;
+            String operation = history.hasReorderedDelete ? ShardEvent.REORDERED_DELETE : "delete";
+            return index == 0 ? event.replaceOperation(operation) : null;
         }
         // A stream would take the insert of a key that it has for a sign of a replaced collection.
-        return index == liveIndexes.get(0) ? event.replaceOperation("replace") : null;
+        String operation = history.hasReorderedInsert ? ShardEvent.REORDERED_INSERT : "replace";
+        return index == liveIndexes.get(0) ? event.replaceOperation(operation) : null;
     }
 
     private void visitHistories(EventBuffer.EventQueue events, BiConsumer<ShardEvent, History> visitor) {
@@ -139,45 +136,17 @@ final class ShardKeyChanges {
     /** An update can change the shard key within its source shard, and its event has only the earlier key. */
     private static void replayEvent(ShardEvent event, History history) {
         int index = history.eventCount++;
-        Map<String, DocumentKey> key = readDocumentKey(event);
+        Map<String, DocumentKey> key = event.readDocumentKey();
+        history.hasReorderedInsert |= event.isReordered() && event.isInsert();
+        history.hasReorderedDelete |= event.isReordered() && event.isDelete();
         history.lastIndexes.put(key, event.isInsert() ? index : ABSENT);
         if (event.isInsert() || event.isDelete()) {
             return;
         }
-        Bytes postImage = event.postImage();
-        if (postImage == null) {
+        if (event.postImage() == null) {
             history.lacksPostImage = true;
-            return;
+        } else {
+            history.lastIndexes.put(event.readPostImageKey(history.keyFields), index);
         }
-        Map<String, DocumentKey> newKey = new HashMap<>();
-        for (String path : history.keyFields) {
-            findValue(RawBson.scanDocument(postImage), path).ifPresent(value -> newKey.put(path, value));
-        }
-        history.lastIndexes.put(newKey, index);
-    }
-
-    private static Map<String, DocumentKey> readDocumentKey(ShardEvent event) {
-        Map<String, DocumentKey> key = new HashMap<>();
-        for (BsonScanner field = RawBson.scanDocument(requireNonNull(event.documentKey())); field.nextElement(); ) {
-            key.put(field.getName().toUtf8(), DocumentKey.fromElement(field));
-        }
-        return key;
-    }
-
-    /** {@code path} has dots between the names of nested documents. A shard key cannot pass through an array. */
-    private static Optional<DocumentKey> findValue(BsonScanner field, String path) {
-        int dotIndex = path.indexOf('.');
-        Bytes name = Bytes.fromUtf8(dotIndex < 0 ? path : path.substring(0, dotIndex));
-        while (field.nextElement()) {
-            if (field.getName().equals(name)) {
-                if (dotIndex < 0) {
-                    return Optional.of(DocumentKey.fromElement(field));
-                }
-                return field.getType() == BsonType.DOCUMENT
-                        ? findValue(field.scanChildren(), path.substring(dotIndex + 1))
-                        : Optional.empty();
-            }
-        }
-        return Optional.empty();
     }
 }

@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.collect.Sets;
 import io.sentinelsync.source.SentinelStore;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,7 +24,12 @@ record ShardRoundRecord(long topologyHash, @Nullable CommitListing listing) {
      * The transactions that were committing after every source shard had passed the bump with {@code followedNonce}. Any other
      * transaction with an event before that bump has no event after the bump that carries this listing.
      */
-    record CommitListing(long followedNonce, Set<Long> transactionIds) {}
+    record CommitListing(long followedNonce, Set<Long> transactionIds) {
+        /** Returns those of {@code ids} that this listing has. Null stands for all transactions. */
+        Set<Long> retainListed(@Nullable Set<Long> ids) {
+            return ids == null ? transactionIds : Set.copyOf(Sets.intersection(ids, transactionIds));
+        }
+    }
 
     /** Returns a copy of a bump's {@code fields} that has this record. */
     BsonDocument addTo(BsonDocument fields) {

@@ -9,7 +9,10 @@ import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import io.sentinelsync.source.mongo.RecentInserts.IntervalStart;
 import io.sentinelsync.source.mongo.ShardRoundRecord.CommitListing;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>All events of a transaction are delivered between the same two sentinel events.
  *   <li>All cursors deliver the same events between two sentinel events (A4), wherever they have opened. A cursor delivers nothing
  *       while it may have missed the first event of a transaction that has further ones.
+ *   <li>If a delete is delivered after a later insert of its {@code _id}, and that document still exists, one of the two is {@linkplain
+ *       ShardEvent#isReordered marked}. {@link RecentInserts} finds those that mongos reverses, and this class those that it reverses.
  *   <li>A sentinel event keeps its stamps only if a round preceded its bump.
  * </ol>
  */
@@ -46,6 +51,10 @@ final class TransactionAssembler {
     private static final int INTERVAL_BYTES = 1024;
 
     private static final int TRANSACTION_BYTES = 96;
+    private static final int DELETED_ID_BYTES = 16;
+
+    /** The inserts of two or three intervals are kept at a time, and only an interval without bumps reaches its limit. */
+    private static final int INSERT_BUDGET_DIVISOR = 4;
 
     /** The hash of no list of source shards, so a cursor cannot resume at a token that has it. */
     private static final long UNKNOWN_TOPOLOGY = 0;
@@ -64,6 +73,13 @@ final class TransactionAssembler {
         final Set<Long> openTransactionIds = new HashSet<>();
 
         final ImmutableLongArray.Builder deleteHashes = ImmutableLongArray.builder(0);
+
+        /** The hashes of the {@code _id} values that are deleted here, if an earlier interval can still receive events. */
+        final LongSet deletedIdHashes = new LongOpenHashSet(0);
+
+        /** Where a cursor must resume to know the {@link RecentInserts} after the sentinel event, once that has arrived. */
+        @Nullable
+        IntervalStart insertsStart;
 
         /** The position of the sentinel event, once it has arrived. */
         @Nullable
@@ -87,10 +103,11 @@ final class TransactionAssembler {
     }
 
     /** A delivered interval whose transactions had events until the interval with {@code lastEventIndex}. */
-    private record Span(@Nullable ShardedToken start, long index, long lastEventIndex) {}
+    private record Span(IntervalStart start, long lastEventIndex) {}
 
     private final EventBuffer buffer;
     private final long maxIndexBytes;
+    private final RecentInserts inserts;
 
     /** The last one has no sentinel event yet. */
     private final Deque<Interval> intervals = new ArrayDeque<>();
@@ -119,6 +136,7 @@ final class TransactionAssembler {
         firstDeliveredIndex = start == null ? Long.MAX_VALUE : start.skippedSentinelCount();
         topologyHash = start == null ? UNKNOWN_TOPOLOGY : start.topologyHash();
         intervals.add(new Interval(start, 0));
+        inserts = new RecentInserts(new IntervalStart(start, 0), maxIndexBytes / INSERT_BUDGET_DIVISOR);
     }
 
     static SourceException createOverflowError(String limit) {
@@ -144,7 +162,7 @@ final class TransactionAssembler {
                 addChange(event);
             }
         }
-        if (indexBytes > maxIndexBytes) {
+        if (indexBytes + inserts.estimateBytes() > maxIndexBytes) {
             throw createOverflowError("maxIndexBytes=" + maxIndexBytes);
         }
         return hasSentinel;
@@ -186,10 +204,32 @@ final class TransactionAssembler {
             owner.indexBytes += addedBytes;
             indexBytes += addedBytes;
         }
+        Bytes checked = event.documentKey() == null ? event.raw() : checkOrder(event, owner);
         // An omitted interval needs no events. Whether the last interval is omitted is known before its first event.
         if (owner.index >= firstDeliveredIndex) {
-            owner.events.addEvent(event.raw());
+            owner.events.addEvent(checked);
         }
+    }
+
+    /** Returns a document write that joins {@code owner}, marked if it may change the order of a delete and an insert. */
+    private Bytes checkOrder(ShardEvent event, Interval owner) {
+        if (event.isDelete()
+                && owner.index > intervals.getFirst().index
+                && owner.deletedIdHashes.add(event.computeIdHash())) {
+            owner.indexBytes += DELETED_ID_BYTES;
+            indexBytes += DELETED_ID_BYTES;
+        }
+        if (inserts.observeWrite(event)) {
+            return event.replaceOperation(ShardEvent.REORDERED_DELETE);
+        }
+        if (event.isInsert() && owner.index < intervals.getLast().index) {
+            long idHash = event.computeIdHash();
+            if (intervals.stream()
+                    .anyMatch(later -> later.index > owner.index && later.deletedIdHashes.contains(idHash))) {
+                return event.replaceOperation(ShardEvent.REORDERED_INSERT);
+            }
+        }
+        return event.raw();
     }
 
     private void addSentinel(ShardEvent event) {
@@ -205,6 +245,11 @@ final class TransactionAssembler {
         }
         current.nonce = ShardRoundRecord.readNonce(document);
         current.end = new ShardedToken(Bytes.wrap(event.token().toArray()), topologyHash, 0);
+        inserts.observeSentinel(
+                current.nonce,
+                round == null ? null : round.listing(),
+                new IntervalStart(current.end, current.index + 1));
+        current.insertsStart = inserts.findOldestStart();
         // A copy keeps the reply's other events out of the memory.
         current.sentinel.addEvent(
                 round == null && image != null
@@ -241,9 +286,7 @@ final class TransactionAssembler {
             }
         }
         if (firstDeliveredIndex == Long.MAX_VALUE) {
-            unseenTransactionIds = unseenTransactionIds == null
-                    ? listing.transactionIds()
-                    : Set.copyOf(Sets.intersection(unseenTransactionIds, listing.transactionIds()));
+            unseenTransactionIds = listing.retainListed(unseenTransactionIds);
             if (unseenTransactionIds.isEmpty()) {
                 firstDeliveredIndex = intervals.getLast().index + 1;
             }
@@ -280,7 +323,7 @@ final class TransactionAssembler {
         intervals.removeFirst();
         indexBytes -= interval.indexBytes;
         Bytes sentinel = requireNonNull(interval.sentinel.pollEvent());
-        spans.add(new Span(interval.start, interval.index, interval.lastEventIndex));
+        spans.add(new Span(new IntervalStart(interval.start, interval.index), interval.lastEventIndex));
         while (!spans.isEmpty() && spans.element().lastEventIndex() <= interval.index) {
             spans.remove();
         }
@@ -291,13 +334,17 @@ final class TransactionAssembler {
                 sentinel, new BsonDocument("_id", createToken(interval).toBsonDocument()));
     }
 
-    /** The token precedes the first event of every transaction that has an event after the sentinel event of {@code interval}. */
+    /**
+     * The token precedes the first event of every transaction that has an event after the sentinel event of {@code interval}, and every
+     * insert that a delete after that event can precede.
+     */
     private ShardedToken createToken(Interval interval) {
-        Span oldest = spans.peek();
-        if (oldest == null) {
-            return requireNonNull(interval.end);
+        IntervalStart oldest = requireNonNull(interval.insertsStart);
+        Span span = spans.peek();
+        if (span != null && span.start().index() < oldest.index()) {
+            oldest = span.start();
         }
-        ShardedToken start = requireNonNull(oldest.start());
+        ShardedToken start = requireNonNull(oldest.token());
         return new ShardedToken(start.serverToken(), start.topologyHash(), interval.index + 1 - oldest.index());
     }
 }

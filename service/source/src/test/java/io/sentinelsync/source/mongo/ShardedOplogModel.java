@@ -61,11 +61,12 @@ final class ShardedOplogModel {
 
     private final Random random;
     private final boolean listsBeforeRound;
+    private final boolean sharesClusterTime;
     private final long[] clocks = new long[SHARD_COUNT];
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Integer, BsonDocument> documents = new HashMap<>();
 
-    /** The application's session passes on the time of a document's last write. */
+    /** With {@link #sharesClusterTime}, the application's session passes on the time of a document's last write. */
     private final long[] writeTimes = new long[DOCUMENT_COUNT];
 
     private final List<Transaction> transactions = new ArrayList<>();
@@ -73,6 +74,12 @@ final class ShardedOplogModel {
 
     /** With the defect {@code listsBeforeRound}, a listing does not wait until the source shards have passed the bump that it follows. */
     ShardedOplogModel(long seed, boolean listsBeforeRound) {
+        this(seed, listsBeforeRound, true);
+    }
+
+    /** Without {@code sharesClusterTime}, each write of the application comes from another client and mongos. */
+    ShardedOplogModel(long seed, boolean listsBeforeRound, boolean sharesClusterTime) {
+        this.sharesClusterTime = sharesClusterTime;
         random = new Random(seed);
         this.listsBeforeRound = listsBeforeRound;
         List<Writer> writers = List.of(new Writer(), new Writer());
@@ -119,7 +126,7 @@ final class ShardedOplogModel {
                         .max()
                         .orElseThrow(),
                 transaction.commit.documents().keySet().stream()
-                        .mapToLong(id -> writeTimes[id])
+                        .mapToLong(id -> sharesClusterTime ? writeTimes[id] : 0)
                         .max()
                         .orElseThrow());
         commits.add(transaction.commit);

@@ -3,6 +3,7 @@ package io.sentinelsync.source.mongo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.sentinelsync.core.Bytes;
@@ -18,20 +19,25 @@ import io.sentinelsync.source.mongo.ShardedOplogModel.Entry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
+import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TransactionAssemblerTest {
@@ -53,14 +59,70 @@ class TransactionAssemblerTest {
     void showsWholeTransactionsAndLiveDocumentsAtEachSentinelEvent(long seed) {
         var model = new ShardedOplogModel(seed, false);
 
-        checkSentinelStates(model, readEvents(model.mergeLogs(), FIRST_TOKEN, 0, new Random(seed)));
+        checkSentinelStates(model, readUnmarkedEvents(model, seed));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void marksEachDeleteThatWouldRemoveLaterDocument(long seed) {
+        var model = new ShardedOplogModel(seed, false, false);
+
+        checkDeletes(model, readRawEvents(model.mergeLogs(), FIRST_TOKEN, 0, new Random(seed)));
+    }
+
+    @Test
+    void checkOfDeletesFailsWithoutMarks() {
+        assertThatThrownBy(() -> listSeeds().forEach(seed -> {
+                    var model = new ShardedOplogModel(seed, false, false);
+                    checkDeletes(
+                            model,
+                            Lists.transform(
+                                    readRawEvents(model.mergeLogs(), FIRST_TOKEN, 0, new Random(seed)),
+                                    TransactionAssemblerTest::removeMark));
+                }))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** See {@link #deliverWrites} for the notation. */
+    @ParameterizedTest
+    @CsvSource({
+        "insert:b delete:a, insert reorderedDelete",
+        "insert:b update:a>a delete:a, insert update reorderedDelete",
+        "insert: delete:a, insert reorderedDelete",
+        "insert:b insert:a delete:a, insert insert reorderedDelete",
+        "insert:b bump bump delete:a, insert reorderedDelete",
+        "insert:b bump listing delete:a, insert delete",
+        "delete:a insert:b delete:b, delete insert delete",
+        "insert:b delete:b delete:a, insert delete delete",
+        "insert:a update:a>b delete:b, insert update delete",
+        "insert:a insert:b* delete:a* delete:b, insert replace delete",
+        "other* bump delete:a insert:b*, update reorderedInsert delete"
+    })
+    void marksOnlyWritesThatMayBeReversed(String writes, String expectedOperations) {
+        assertThat(deliverWrites(createAssembler(), writes)).isEqualTo(expectedOperations);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, a, reorderedDelete", "a, '', reorderedDelete", "'', a, reorderedDelete", "'', '', delete"})
+    void marksDeleteAfterMoreInsertsThanItKeepsUnlessNoneHasShardKey(
+            String insertedRegion, String deletedRegion, String expectedOperation) {
+        TransactionAssembler assembler = createAssembler();
+        assembler.addEvents(IntStream.range(2, 50_000)
+                .mapToObj(id -> RawBson.encodeDocument(createWrite("insert", id, insertedRegion)))
+                .toList());
+        assembler.takeEvents(Long.MAX_VALUE);
+
+        assertThat(deliverWrites(assembler, "delete:" + deletedRegion)).isEqualTo(expectedOperation);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void deliversSameEventsWhereverCursorOpens(long seed) {
-        var random = new Random(seed);
-        List<Entry> log = new ShardedOplogModel(seed, false).mergeLogs();
+        checkResumes(new ShardedOplogModel(seed, false).mergeLogs(), new Random(seed));
+        checkResumes(new ShardedOplogModel(seed, false, false).mergeLogs(), new Random(seed));
+    }
+
+    private void checkResumes(List<Entry> log, Random random) {
         List<ChangeEvent> expected = readEvents(log, FIRST_TOKEN, 0, random);
 
         for (int index = 0; index < expected.size(); index++) {
@@ -96,7 +158,7 @@ class TransactionAssemblerTest {
     void checkFailsIfListingPrecedesRound() {
         assertThatThrownBy(() -> listSeeds().forEach(seed -> {
                     var model = new ShardedOplogModel(seed, true);
-                    checkSentinelStates(model, readEvents(model.mergeLogs(), FIRST_TOKEN, 0, new Random(seed)));
+                    checkSentinelStates(model, readUnmarkedEvents(model, seed));
                 }))
                 .isInstanceOf(AssertionError.class);
     }
@@ -178,21 +240,111 @@ class TransactionAssemblerTest {
                         .formatted(transactionNumber)));
     }
 
-    /** Reads {@code log} from {@code firstIndex} with random batch sizes. Every other cursor keeps only a few events in memory. */
+    private static BsonDocument createWrite(String operation, int id, String region) {
+        BsonDocument key = BsonDocument.parse("{_id: %d}".formatted(id));
+        if (!region.isEmpty()) {
+            key.put("region", new BsonString(region));
+        }
+        return BsonDocument.parse("{operationType: '%s', ns: {coll: 'orders'}}".formatted(operation))
+                .append("documentKey", key);
+    }
+
+    /**
+     * Returns the operations that are delivered for {@code writes}. A write of {@code _id: 1} is OPERATION:REGION, with >REGION for its
+     * post-image, and {@code other} updates another document. A star puts a write into the one transaction. A {@code listing} is a bump
+     * that follows the previous one.
+     */
+    private static String deliverWrites(TransactionAssembler assembler, String writes) {
+        long nonce = 0;
+        for (String write : Splitter.on(' ').split(writes + " bump listing")) {
+            if (write.equals("bump") || write.equals("listing")) {
+                nonce++;
+                assembler.addEvents(List.of(encodeBump(nonce, write.equals("bump") ? null : nonce - 1)));
+                continue;
+            }
+            List<String> parts = Splitter.onPattern("[:>]").splitToList(write.replace("*", ""));
+            BsonDocument event =
+                    parts.size() == 1 ? createWrite("update", 2, "") : createWrite(parts.get(0), 1, parts.get(1));
+            if (parts.size() == 3) {
+                event.put("fullDocument", createWrite("", 1, parts.get(2)).get("documentKey"));
+            }
+            if (write.endsWith("*")) {
+                event.putAll(BsonDocument.parse("{lsid: {id: 1}, txnNumber: 1}"));
+            }
+            assembler.addEvents(List.of(RawBson.encodeDocument(event)));
+        }
+        return assembler.takeEvents(Long.MAX_VALUE).stream()
+                .map(ShardEvent::parse)
+                .filter(event -> !event.isSentinelWrite())
+                .map(event -> event.operation().toUtf8())
+                .collect(Collectors.joining(" "));
+    }
+
+    /** Returns the write that a marked event stands for, because the scan that it would cause hides any wrong order. */
+    private static Bytes removeMark(Bytes raw) {
+        ShardEvent event = ShardEvent.parse(raw);
+        return event.isReordered() ? event.replaceOperation(event.isDelete() ? "delete" : "replace") : raw;
+    }
+
+    private List<ChangeEvent> readUnmarkedEvents(ShardedOplogModel model, long seed) {
+        return readRawEvents(model.mergeLogs(), FIRST_TOKEN, 0, new Random(seed)).stream()
+                .map(TransactionAssemblerTest::removeMark)
+                .map(new ChangeEventParser(FILTER)::parseEvent)
+                .toList();
+    }
+
     private List<ChangeEvent> readEvents(List<Entry> log, ShardedToken start, int firstIndex, Random random) {
-        List<ChangeEvent> events = new ArrayList<>();
-        var parser = new ChangeEventParser(FILTER);
+        return readRawEvents(log, start, firstIndex, random).stream()
+                .map(new ChangeEventParser(FILTER)::parseEvent)
+                .toList();
+    }
+
+    /** Reads {@code log} from {@code firstIndex} with random batch sizes. Every other cursor keeps only a few events in memory. */
+    private List<Bytes> readRawEvents(List<Entry> log, ShardedToken start, int firstIndex, Random random) {
+        List<Bytes> events = new ArrayList<>();
         try (var buffer = new EventBuffer(directory, random.nextBoolean() ? 2000 : Long.MAX_VALUE)) {
             var assembler = new TransactionAssembler(start, buffer, MAX_INDEX_BYTES);
             for (List<Entry> batch : Lists.partition(log.subList(firstIndex, log.size()), 1 + random.nextInt(20))) {
                 assembler.addEvents(batch.stream()
                         .map(entry -> RawBson.encodeDocument(entry.event()))
                         .toList());
-                assembler.takeEvents(random.nextInt(4000)).forEach(raw -> events.add(parser.parseEvent(raw)));
+                events.addAll(assembler.takeEvents(random.nextInt(4000)));
             }
-            assembler.takeEvents(Long.MAX_VALUE).forEach(raw -> events.add(parser.parseEvent(raw)));
+            events.addAll(assembler.takeEvents(Long.MAX_VALUE));
         }
         return events;
+    }
+
+    /**
+     * No unmarked delete may follow a later commit's version of its {@code _id}, unless a marked event lies between the two.
+     * The scan after a marked event covers all writes that were committed before that event's.
+     */
+    private static void checkDeletes(ShardedOplogModel model, List<Bytes> events) {
+        List<Entry> log = model.mergeLogs();
+        Map<Commit, Integer> commitIndexes = new IdentityHashMap<>();
+        model.commits.forEach(commit -> commitIndexes.put(commit, commitIndexes.size()));
+        Map<DocumentKey, Integer> latestIndexes = new HashMap<>();
+        Set<DocumentKey> liveIds = new HashSet<>();
+        Set<DocumentKey> lostIds = new HashSet<>();
+        for (Bytes raw : events) {
+            ShardEvent event = ShardEvent.parse(raw);
+            if (event.isSentinelWrite()) {
+                continue;
+            }
+            DocumentKey id = event.getId();
+            int logIndex = RawBson.wrapDocument(event.token()).getInt32("index").getValue();
+            int commitIndex = commitIndexes.get(log.get(logIndex).commit());
+            boolean isLatest = commitIndex >= latestIndexes.getOrDefault(id, 0);
+            latestIndexes.merge(id, commitIndex, Math::max);
+            if (event.isReordered() || (isLatest && event.isDelete())) {
+                liveIds.remove(id);
+            } else if (isLatest) {
+                liveIds.add(id);
+            } else if (event.isDelete() && liveIds.contains(id)) {
+                lostIds.add(id);
+            }
+        }
+        assertThat(lostIds).isEmpty();
     }
 
     /** At each sentinel event, a replica by {@code _id} must have exactly the commits with any earlier event in the order of mongos. */
