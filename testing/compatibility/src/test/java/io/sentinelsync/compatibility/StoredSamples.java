@@ -16,13 +16,13 @@ import java.util.Map;
  * What releases have stored, in src/test/resources/stored-formats. Each test writes its sample in the current format to
  * target/stored-formats. When a format gets a new version, add that file beside the old ones, which must still open.
  */
-final class StoredSamples {
+public final class StoredSamples {
     private static final Path RELEASED_DIRECTORY = Path.of("src/test/resources/stored-formats");
     private static final Path CURRENT_DIRECTORY = Path.of("target/stored-formats");
 
     private StoredSamples() {}
 
-    static String readText(String fileName) throws IOException {
+    public static String readText(String fileName) throws IOException {
         return Files.readString(RELEASED_DIRECTORY.resolve(fileName));
     }
 
@@ -30,7 +30,7 @@ final class StoredSamples {
         Files.write(Files.createDirectories(CURRENT_DIRECTORY).resolve(fileName), lines);
     }
 
-    static void assertLinesUnchanged(String fileName, List<String> lines) throws IOException {
+    public static void assertLinesUnchanged(String fileName, List<String> lines) throws IOException {
         writeLines(fileName, lines);
         assertThat(lines)
                 .as("%s; a change needs a new format version and a migration", fileName)
