@@ -4,9 +4,6 @@ import java.nio.file.Path;
 
 /** What the adapter needs from its process to replicate a sharded MongoDB. No method blocks. */
 public interface ShardedSourceHost {
-    /** The system property without which every process refuses a sharded MongoDB. */
-    String TEST_PROPERTY = "sentinelsync.test.shardedSource";
-
     /** For a process that is no node of a cluster, such as {@code doctor}. */
     ShardedSourceHost STANDALONE = new ShardedSourceHost() {
         @Override

@@ -79,13 +79,11 @@ class ShardedSourceIT {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        System.setProperty(ShardedSourceHost.TEST_PROPERTY, "true");
         cluster = ShardedMongo.start(directory, 1, 2, 1);
     }
 
     @AfterAll
     static void stopCluster() {
-        System.clearProperty(ShardedSourceHost.TEST_PROPERTY);
         cluster.close();
     }
 
@@ -195,8 +193,8 @@ class ShardedSourceIT {
                 .startsWith("7.");
         BsonDocument filter = isVersion7 ? parseOrder("{region: 1}") : new BsonDocument();
         try (ChangeCursor cursor = openCursorAtSentinel()) {
-            List<ChangeEvent> events = fetchWhileShard1CommitsLast(
-                    cursor, () -> orders.updateOne(filter, parseOrder("{$set: {region: 0}}")));
+            List<ChangeEvent> events = fetchWhileCommitIsPaused(
+                    1, cursor, () -> orders.updateOne(filter, parseOrder("{$set: {region: 0}}")), () -> {});
 
             assertThat(events)
                     .filteredOn(DocumentChange.class::isInstance)
@@ -208,18 +206,86 @@ class ShardedSourceIT {
     }
 
     @Test
+    void requestsScanIfDeleteArrivesAfterLaterInsertOfItsId() {
+        // Any message between the two mongos or source shards can order the two writes, so the trial is repeated.
+        var lastId = new AtomicInteger();
+        pollInSameThread().until(() -> {
+            int id = lastId.incrementAndGet();
+            orders.insertOne(parseOrder("{_id: %d, region: 2}", id));
+            ResumeToken token;
+            try (ChangeCursor cursor = openCursorAtSentinel()) {
+                token = Iterables.getLast(listTokens(fetchThroughNewBump(cursor)));
+            }
+            writeAheadOfOtherShards(id);
+            orders.deleteOne(parseOrder("{_id: %d, region: 2}", id));
+            cluster.getRouters()
+                    .get(1)
+                    .getCollection(database, "orders")
+                    .insertOne(parseOrder("{_id: %d, region: 0}", id));
+
+            List<ChangeEvent> events;
+            try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
+                events = fetchThroughNewBump(cursor);
+            }
+            DocumentKey key = DocumentKey.fromBsonValue(new BsonInt32(id));
+            assertThat(events)
+                    .filteredOn(event -> event instanceof DocumentChange change
+                            && change.key().equals(key))
+                    .last()
+                    .matches(event -> ((DocumentChange) event).isInsert(), "the insert of the live document");
+            return events.stream()
+                    .anyMatch(event -> event instanceof ChangeEvent.Discontinuity scan
+                            && scan.collections().equals(List.of("orders"))
+                            && scan.reason().contains("reverse order"));
+        });
+    }
+
+    @Test
+    void deliversWholeTransactionWhoseCoordinatorFailsOver() {
+        List<MongoServer> members = cluster.getMembers("shard1");
+        List<ChangeEvent> events = new ArrayList<>();
+        try (ChangeCursor cursor = openCursorAtSentinel();
+                ClientSession session = cluster.getApplication().startSession()) {
+            // The first source shard that a transaction uses is its coordinator.
+            Runnable transaction = () -> session.withTransaction(() -> {
+                orders.insertOne(session, parseOrder("{_id: 1, region: 1}"));
+                return orders.insertOne(session, parseOrder("{_id: 2, region: 0}"));
+            });
+            events.addAll(fetchWhileCommitIsPaused(0, cursor, transaction, () -> cluster.electMember(members.get(1))));
+        } finally {
+            cluster.electMember(members.get(0));
+        }
+
+        assertThat(describeOrder(events)).matches("S*WWS{5,}");
+    }
+
+    @Test
+    void readsSecondariesIfUriPrefersThem() {
+        var settings = new SourceSettings(uri + "&readPreference=secondaryPreferred", database, Duration.ofSeconds(20));
+        try (MongoSource reader = MongoSource.connect(settings);
+                ChangeCursor cursor = reader.openSharedCursor(STREAM, 0, FILTER, null)) {
+            fetchThroughNewBump(cursor);
+            orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+            orders.updateOne(parseOrder("{_id: 1, region: 1}"), parseOrder("{$set: {isDone: true}}"));
+
+            assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*WWS+");
+            assertThat(cluster.getMembers("shard1"))
+                    .map(member -> member.hasCursor(database, STREAM))
+                    .containsExactly(false, true);
+        }
+    }
+
+    @Test
     void deliversTransactionBeforeSentinelEventsInsideItAndResumesAtEach() {
         List<ChangeEvent> events;
         try (ChangeCursor cursor = openCursorAtSentinel();
                 ClientSession session = cluster.getApplication().startSession()) {
             List<BsonDocument> documents =
                     List.of(parseOrder("{_id: 1, region: 0}"), parseOrder("{_id: 2, region: 1}"));
-            events = fetchWhileShard1CommitsLast(
-                    cursor, () -> session.withTransaction(() -> orders.insertMany(session, documents)));
+            events = fetchWhileCommitIsPaused(
+                    1, cursor, () -> session.withTransaction(() -> orders.insertMany(session, documents)), () -> {});
         }
-        String order = events.stream()
-                .map(event -> event instanceof SentinelChange ? "S" : "W")
-                .collect(Collectors.joining());
+        String order = describeOrder(events);
         assertThat(order).matches("S*WWS{5,}");
 
         for (int index = order.lastIndexOf('W') + 1; index < events.size() - 1; index++) {
@@ -343,6 +409,24 @@ class ShardedSourceIT {
     }
 
     @Test
+    void passesAllChecksWithDocumentedPrivileges() {
+        cluster.runAdminCommand("""
+                {createRole: 'sentinelSyncDoctor', roles: [], privileges: [{resource: {cluster: true}, actions: ['getClusterParameter']}]}
+                """);
+        String doctorUri = cluster.createUser(
+                "doctor", "{role: 'readWrite', db: '%s'}, 'shardedSource', 'sentinelSyncDoctor'".formatted(database));
+        try (MongoSource checked =
+                MongoSource.connect(new SourceSettings(doctorUri, database, Duration.ofSeconds(20)))) {
+            // Mongos does not report the size of an oplog, so that warning remains.
+            pollInSameThread()
+                    .untilAsserted(() -> assertThat(checked.checkSource(FILTER))
+                            .filteredOn(finding -> finding.severity() != Finding.Severity.OK)
+                            .map(Finding::check)
+                            .containsExactly("retention"));
+        }
+    }
+
+    @Test
     void refusesSourceBelowFeatureLevel6() {
         ShardedSourceHost host = Reflection.newProxy(ShardedSourceHost.class, (proxy, method, arguments) -> false);
         try (MongoSource refused = MongoSource.connect(new SourceSettings(uri, database, Duration.ofSeconds(20)))) {
@@ -442,6 +526,13 @@ class ShardedSourceIT {
         return events;
     }
 
+    /** Returns S for each sentinel event, W for each document write and D for each discontinuity. */
+    private static String describeOrder(List<ChangeEvent> events) {
+        return events.stream()
+                .map(event -> event instanceof SentinelChange ? "S" : event instanceof DocumentChange ? "W" : "D")
+                .collect(Collectors.joining());
+    }
+
     private static List<ResumeToken> listTokens(List<ChangeEvent> events) {
         return events.stream()
                 .filter(SentinelChange.class::isInstance)
@@ -449,15 +540,21 @@ class ShardedSourceIT {
                 .toList();
     }
 
-    /** Runs {@code transaction}, which must write {@code _id: 1} on shard0, and bumps five times while only shard0 has committed it. */
-    private List<ChangeEvent> fetchWhileShard1CommitsLast(ChangeCursor cursor, Runnable transaction) {
+    /**
+     * Runs {@code transaction} while the source shard with {@code pausedIndex} does not commit. Once the other one has committed its
+     * write of {@code _id: 1}, runs {@code fault} and bumps five times.
+     */
+    private List<ChangeEvent> fetchWhileCommitIsPaused(
+            int pausedIndex, ChangeCursor cursor, Runnable transaction, Runnable fault) {
         List<ChangeEvent> events = new ArrayList<>();
-        MongoServer primary = cluster.getMembers("shard1").get(0);
+        MongoServer primary = cluster.getMembers("shard" + pausedIndex).get(0);
         primary.runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: 'alwaysOn'}");
         CompletableFuture<?> commit = CompletableFuture.runAsync(transaction, task -> new Thread(task).start());
         try {
             pollInSameThread()
-                    .until(() -> commit.isDone() || orders.countDocuments(parseOrder("{_id: 1, region: 0}")) == 1);
+                    .until(() -> commit.isDone()
+                            || orders.countDocuments(parseOrder("{_id: 1, region: %d}", 1 - pausedIndex)) == 1);
+            fault.run();
             // These bumps carry listings of the transaction, which must not release its first event.
             for (int count = 0; count < 5; count++) {
                 bumpSentinel();

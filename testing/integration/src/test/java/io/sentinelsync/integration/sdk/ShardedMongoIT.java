@@ -10,7 +10,6 @@ import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.source.MongoServer;
 import io.sentinelsync.source.ShardedMongo;
-import io.sentinelsync.source.ShardedSourceHost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,14 +49,8 @@ class ShardedMongoIT {
     private ShardedMongo source;
     private LocalCluster cluster;
 
-    @BeforeEach
-    void enableShardedSource() {
-        System.setProperty(ShardedSourceHost.TEST_PROPERTY, "true");
-    }
-
     @AfterEach
     void stopProcesses() {
-        System.clearProperty(ShardedSourceHost.TEST_PROPERTY);
         isStopped = true;
         executor.shutdownNow();
         Optional.ofNullable(cluster).ifPresent(LocalCluster::close);
