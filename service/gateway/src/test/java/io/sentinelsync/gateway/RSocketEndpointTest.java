@@ -1,6 +1,5 @@
 package io.sentinelsync.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,8 +20,6 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
-import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,16 +185,7 @@ class RSocketEndpointTest {
     }
 
     private void sendSetup(String mediaType, String authorization) {
-        ByteBuf body =
-                Unpooled.buffer().writeShort(1).writeShort(0).writeInt(20_000).writeInt(90_000);
-        for (int index = 0; index < 2; index++) {
-            body.writeByte(mediaType.length()).writeCharSequence(mediaType, UTF_8);
-        }
-        sendFrame(
-                0,
-                RSocketFrame.SETUP,
-                0x100,
-                appendPayload(body, mediaType, "{\"token\":\"%s\"}".formatted(authorization)));
+        sendFrame(0, RSocketFrame.SETUP, 0x100, RSocketBodies.createSetup(mediaType, authorization));
     }
 
     private void receiveAnnouncement(int markerCount) throws Exception {
@@ -211,17 +199,7 @@ class RSocketEndpointTest {
                 1,
                 RSocketFrame.REQUEST_STREAM,
                 0x100,
-                appendPayload(Unpooled.buffer().writeInt(credit), mediaType, "{\"path\":\"/sync/stream\"}"));
-    }
-
-    private static ByteBuf appendPayload(ByteBuf body, String mediaType, String metadataJson) {
-        Function<String, ByteBuffer> encoder = json -> mediaType.endsWith("bson")
-                ? RawBsonDocument.parse(json).getByteBuffer().asNIO()
-                : UTF_8.encode(json);
-        ByteBuffer metadata = encoder.apply(metadataJson);
-        return body.writeMedium(metadata.remaining())
-                .writeBytes(metadata)
-                .writeBytes(encoder.apply("{\"raw_data\":true,\"buckets\":[],\"parameters\":null}"));
+                RSocketBodies.createStreamRequest(mediaType, credit, RSocketBodies.EMPTY_REQUEST));
     }
 
     private void sendFrame(int streamId, int type, int flags, ByteBuf body) {

@@ -51,7 +51,7 @@ import org.bson.BsonDocument;
 
 /**
  * Puts the source's share of a workload on a running simulator, without a service: the writers, the checkers' reads of
- * the commit order, single writes and change cursors. docs/simulator.md lists the properties.
+ * the commit order, single writes and change cursors. tools/simulator/README.md lists the properties.
  */
 final class SourceBenchmark {
     private static final String PROBES = "probes";
@@ -93,7 +93,8 @@ final class SourceBenchmark {
                 Double.parseDouble(arguments[3]),
                 null,
                 null,
-                null);
+                null,
+                false);
         var benchmark = new SourceBenchmark(
                 WorkloadFile.readFile(Path.of(arguments[0]), overrides).parseWorkload(),
                 Json.decode(Bytes.wrap(Files.readAllBytes(Path.of(arguments[1]))), SimulatorConfig.class));

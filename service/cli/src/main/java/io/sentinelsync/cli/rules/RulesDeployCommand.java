@@ -67,6 +67,13 @@ final class RulesDeployCommand implements Callable<Integer> {
                     "The number of stream shards, a power of two. By default the current one, or 1. A change is a migration.")
     private @Nullable Integer shardCount;
 
+    @Option(
+            names = "--partial-checkpoints",
+            negatable = true,
+            description =
+                    "Lets clients apply buckets of a higher priority before the whole checkpoint. By default the current value, or off.")
+    private @Nullable Boolean partialCheckpoints;
+
     @Option(names = "--dry-run", description = "Prints the plan and deploys nothing.")
     private boolean isDryRun;
 
@@ -111,7 +118,8 @@ final class RulesDeployCommand implements Callable<Integer> {
                 RulesCommand.convertToSeconds(migrationTime),
                 RulesCommand.convertToSeconds(retireDelay),
                 migrates,
-                shardCount);
+                shardCount,
+                partialCheckpoints);
         String name = RulesCommand.resolveRuleSet(client, ruleSet);
         try {
             DeploymentPlan plan = client.planDeployment(name, request);

@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -101,6 +102,9 @@ public final class RuleSetRestore {
                             Math.max(state.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current)))
                     .writeTo(current, changes);
             TokenPolicyHistory.readFrom(backup, name).writeTo(name, current, changes);
+            OptionChanges.selectOptions(
+                            current, name, RuleSetOptions.readFrom(backup, name).partialCheckpoints())
+                    .writeTo(name, changes);
             Optional<RulesHold> hold = findHold(backup, name, current);
             hold.ifPresent(found -> changes.put(RulesHold.TABLE.getKey(name), found));
             restored.add(new RestoredVersion(

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
@@ -357,6 +358,7 @@ public record RuleSetState(
         changes.remove(Migration.TABLE.getKey(getName()));
         changes.remove(TokenPolicyChange.TABLE.getKey(getName()));
         changes.remove(TokenPolicyHistory.TABLE.getKey(getName()));
+        changes.remove(RuleSetOptions.TABLE.getKey(getName()));
         listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
     }
 

@@ -16,6 +16,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
@@ -60,6 +61,7 @@ public final class RuleSets {
      * @param requiredClaim by default the file's or the current one; an empty string removes it
      * @param migrate whether a small change builds a second stream too
      * @param shardCount by default the current one, or 1
+     * @param partialCheckpoints by default the current value, or false
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record DeployRequest(
@@ -75,7 +77,34 @@ public final class RuleSets {
             @Nullable Double migrationSeconds,
             @Nullable Double retireAfterSeconds,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean migrate,
-            @Nullable Integer shardCount) {
+            @Nullable Integer shardCount,
+            @Nullable Boolean partialCheckpoints) {
+        /** Creates a request that keeps the rule set's {@link RuleSetOptions}. */
+        DeployRequest(
+                @Nullable String rules,
+                @Nullable String fileName,
+                @Nullable List<String> audience,
+                @Nullable String requiredClaim,
+                boolean manual,
+                boolean acceptRowLoss,
+                @Nullable Double migrationSeconds,
+                @Nullable Double retireAfterSeconds,
+                boolean migrate,
+                @Nullable Integer shardCount) {
+            this(
+                    rules,
+                    fileName,
+                    audience,
+                    requiredClaim,
+                    manual,
+                    acceptRowLoss,
+                    migrationSeconds,
+                    retireAfterSeconds,
+                    migrate,
+                    shardCount,
+                    null);
+        }
+
         boolean asksForMigration() {
             return migrate || manual || migrationSeconds != null || retireAfterSeconds != null;
         }
@@ -106,7 +135,8 @@ public final class RuleSets {
                     migrationSeconds,
                     retireAfterSeconds,
                     migrate,
-                    shardCount);
+                    shardCount,
+                    partialCheckpoints);
         }
 
         TokenPolicy overridePolicy(TokenPolicy current) {
@@ -140,6 +170,12 @@ public final class RuleSets {
                     Stream.concat(warnings.stream(), Stream.of(warning)).toList();
             return new DeployResult(
                     streamId, version, changed, streamCreated, inPlace, allWarnings, message, holdReason, nextStep);
+        }
+
+        DeployResult withChange(String description) {
+            String allChanges = changed ? message + " " + description : description;
+            return new DeployResult(
+                    streamId, version, true, streamCreated, inPlace, warnings, allChanges, holdReason, nextStep);
         }
     }
 
@@ -180,7 +216,12 @@ public final class RuleSets {
     public DeploymentPlan planDeployment(String name, DeployRequest request) {
         CompiledRules rules = compileRequest(name, request);
         MetadataView latest = metadata.readLatest().join();
-        return methods.planDeployment(latest, name, addStatedPolicy(latest, name, request), rules);
+        RuleSetOptions options = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
+        DeploymentPlan plan = methods.planDeployment(latest, name, addStatedPolicy(latest, name, request), rules);
+        return OptionChanges.describeChange(RuleSetOptions.readFrom(latest, name), options)
+                .map(change -> new DeploymentPlan(
+                        plan.method(), plan.reason() + " " + change, plan.estimate(), plan.holdReason()))
+                .orElse(plan);
     }
 
     /**
@@ -190,7 +231,16 @@ public final class RuleSets {
     public DeployResult deployRules(String name, DeployRequest options, long connectionCount) {
         MetadataView latest = metadata.readLatest().join();
         DeployRequest request = addStatedPolicy(latest, name, options);
+        RuleSetOptions ruleSetOptions = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
         DeployResult result = deployRules(latest, name, request, connectionCount, false, false);
+        RuleSetOptions previousOptions = RuleSetOptions.readFrom(latest, name);
+        if (!ruleSetOptions.equals(previousOptions)) {
+            String change = OptionChanges.describeChange(previousOptions, ruleSetOptions)
+                    .orElseThrow();
+            eventLog.recordEvent(
+                    ServerError.RULES_DEPLOYED, result.streamId(), "ruleSet=%s: %s".formatted(name, change));
+            result = result.withChange(change);
+        }
         // An omitted audience or claim comes from the backup, and the lost deployments can have changed it.
         return RulesHold.findActive(latest, name).isEmpty()
                 ? result
@@ -211,6 +261,8 @@ public final class RuleSets {
             boolean isRollback,
             boolean isConfirmation) {
         CompiledRules rules = compileRequest(name, request);
+        List<String> warnings =
+                listWarnings(rules, OptionChanges.selectOptions(metadataView, name, request.partialCheckpoints()));
         Optional<RuleSetState> initial = RuleSetState.findIn(metadataView, name);
         Optional<StreamRecord> existing = initial.flatMap(state -> methods.findReusableStream(state, request, rules));
         int shardCount = existing.map(StreamRecord::shardCount)
@@ -234,11 +286,13 @@ public final class RuleSets {
                                 : policyHistory.withPendingPolicy(rules.getFingerprint(), policy),
                         decision.rules(),
                         decision.plan().holdReason(),
-                        listWarnings(rules),
+                        warnings,
+                        request.partialCheckpoints(),
                         isRollback);
             }
         }
-        return deployStream(name, request, connectionCount, initial, policyHistory, existing, rules, shardCount);
+        return deployStream(
+                name, request, connectionCount, initial, policyHistory, existing, rules, warnings, shardCount);
     }
 
     /**
@@ -260,8 +314,11 @@ public final class RuleSets {
                 requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name), database);
     }
 
-    private static List<String> listWarnings(SyncRules rules) {
-        return rules.getWarnings().stream().map(Diagnostic::toString).toList();
+    private static List<String> listWarnings(CompiledRules rules, RuleSetOptions options) {
+        return Stream.concat(
+                        rules.getWarnings().stream().map(Diagnostic::toString),
+                        OptionChanges.findWarning(options, rules).stream())
+                .toList();
     }
 
     private DeployResult changeInPlace(
@@ -270,12 +327,14 @@ public final class RuleSets {
             StreamRules rules,
             @Nullable String holdReason,
             List<String> warnings,
+            @Nullable Boolean partialCheckpoints,
             boolean isRollback) {
         String name = initial.getName();
         Transition transition = updateRuleSet(
                 name,
                 policyHistory,
                 new DeployedRules(rules.text(), initial.tokenPolicy()),
+                partialCheckpoints,
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
@@ -319,8 +378,8 @@ public final class RuleSets {
             TokenPolicyHistory policyHistory,
             Optional<StreamRecord> existing,
             SyncRules rules,
+            List<String> warnings,
             int shardCount) {
-        List<String> warnings = listWarnings(rules);
         String text = requireNonNullElse(request.rules(), "");
         StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
                         StreamId.generate(new SecureRandom()),
@@ -343,21 +402,22 @@ public final class RuleSets {
                 .orElse(List.of());
         TokenPolicyHistory nextHistory = policyHistory.withPendingPolicy(rules.getFingerprint(), policy);
         var deployed = new DeployedRules(stream.rulesText(), policy);
-        Transition transition = updateRuleSet(name, nextHistory, deployed, (metadataView, current) -> {
-            if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
-                throw createConcurrentChangeError(name);
-            }
-            policy.checkAssignable(metadataView, name);
-            if (current.isEmpty()) {
-                return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
-            }
-            DeploymentMethods.checkHistoryHidden(metadataView, current.get(), stream, policy);
-            RuleSetState state = existing.isPresent()
-                    ? keepStream(current.get(), deployment)
-                    : addDeployment(current.get(), deployment);
+        Transition transition =
+                updateRuleSet(name, nextHistory, deployed, request.partialCheckpoints(), (metadataView, current) -> {
+                    if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
+                        throw createConcurrentChangeError(name);
+                    }
+                    policy.checkAssignable(metadataView, name);
+                    if (current.isEmpty()) {
+                        return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
+                    }
+                    DeploymentMethods.checkHistoryHidden(metadataView, current.get(), stream, policy);
+                    RuleSetState state = existing.isPresent()
+                            ? keepStream(current.get(), deployment)
+                            : addDeployment(current.get(), deployment);
 
-            return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
-        });
+                    return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
+                });
         RuleSetState after = transition.after();
         boolean isChanged = !after.equals(transition.before());
         String message = transition.before() == null
@@ -411,7 +471,7 @@ public final class RuleSets {
             return new CommandResult(result.message(), result.holdReason(), result.nextStep());
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
-        Transition transition = updateRuleSet(name, null, null, (metadataView, current) -> {
+        Transition transition = updateRuleSet(name, null, null, null, (metadataView, current) -> {
             RuleSetState state = getState(metadataView, name);
             if (!Objects.equals(state.policyChange(), initial.policyChange())) {
                 throw createConcurrentChangeError(name);
@@ -473,11 +533,12 @@ public final class RuleSets {
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
-    /** Commits the result of {@code updater} together with {@code policyHistory} and {@code deployed}, which only a deployment has. */
+    /** Commits the result of {@code updater} together with the three preceding values, which only a deployment has. */
     private Transition updateRuleSet(
             String name,
             @Nullable TokenPolicyHistory policyHistory,
             @Nullable DeployedRules deployed,
+            @Nullable Boolean partialCheckpoints,
             BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
         var transition = new AtomicReference<Transition>();
         metadata.update((metadataView, changes) -> {
@@ -494,7 +555,12 @@ public final class RuleSets {
                     if (policyHistory != null) {
                         policyHistory.writeTo(name, metadataView, changes);
                     }
-                    if (replacesHeldRules || !current.equals(Optional.of(next))) {
+                    RuleSetOptions options = OptionChanges.selectOptions(metadataView, name, partialCheckpoints);
+                    boolean changesOptions = !options.equals(RuleSetOptions.readFrom(metadataView, name));
+                    if (changesOptions) {
+                        options.writeTo(name, changes);
+                    }
+                    if (replacesHeldRules || changesOptions || !current.equals(Optional.of(next))) {
                         GenerationRecord.markRulesChanged(metadataView, changes);
                     }
                     updateHold(metadataView, changes, next, deployed);

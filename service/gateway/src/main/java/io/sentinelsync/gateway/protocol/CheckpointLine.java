@@ -23,6 +23,9 @@ public record CheckpointLine(
         List<String> removedBuckets,
         @Nullable List<ResolvedStream> streams)
         implements SyncLine {
+    /** Priority 0 is announced as this one, because an SDK would apply it over unconfirmed edits (P3). */
+    public static final int HIGHEST_PRIORITY = 1;
+
     /** A bucket at the checkpoint, under the name that clients see. */
     public record Bucket(String name, int checksum, int count, int priority, List<SubscriptionReason> reasons) {}
 
@@ -71,8 +74,7 @@ public record CheckpointLine(
         writer.writeName("bucket").writeString(bucket.name());
         writer.writeName("checksum").writeInt(bucket.checksum());
         writer.writeName("count").writeInt(bucket.count());
-        // Priority 0 would allow an SDK to apply the bucket over unconfirmed edits (P3).
-        writer.writeName("priority").writeInt(Math.max(1, bucket.priority()));
+        writer.writeName("priority").writeInt(Math.max(HIGHEST_PRIORITY, bucket.priority()));
         writer.writeName("subscriptions").startArray();
         for (SubscriptionReason reason : bucket.reasons()) {
             writer.startObject();

@@ -22,6 +22,7 @@ public final class DataLine implements SyncLine {
     private volatile @Nullable Bytes bson;
     private volatile @Nullable Bytes deflatedJson;
     private volatile @Nullable Bytes deflatedBson;
+    private volatile @Nullable List<Bytes> deflatedFragments;
 
     /** {@code bucket} is the name that clients see, and {@code operations} is not empty. {@code decompressor} has their dictionaries. */
     public DataLine(
@@ -51,6 +52,10 @@ public final class DataLine implements SyncLine {
     /** Returns the ID of the bucket's operation that precedes the line. */
     public long getAfterOpId() {
         return after;
+    }
+
+    public int getOperationCount() {
+        return operations.size();
     }
 
     public long getLastOpId() {
@@ -94,7 +99,7 @@ public final class DataLine implements SyncLine {
     Bytes getDeflatedBytes(Encoding encoding, Bytes encoded) {
         Bytes deflated = encoding == Encoding.BSON ? deflatedBson : deflatedJson;
         if (deflated == null) {
-            deflated = GzipBodyEncoder.deflateIndependently(encoded);
+            deflated = Deflate.deflateBytes(encoded);
             if (encoding == Encoding.BSON) {
                 deflatedBson = deflated;
             } else {
@@ -102,6 +107,17 @@ public final class DataLine implements SyncLine {
             }
         }
         return deflated;
+    }
+
+    /** Returns the BSON line as independently deflated fragments, each of which fits into one RSocket frame. */
+    public List<Bytes> getDeflatedFragments() {
+        List<Bytes> fragments = deflatedFragments;
+        if (fragments == null) {
+            fragments =
+                    Deflate.deflateFragments(encode(Encoding.BSON, new BinaryWriter()), RSocketFrame.MAX_BODY_BYTES);
+            deflatedFragments = fragments;
+        }
+        return fragments;
     }
 
     private void writeTo(DocumentWriter writer) {

@@ -3,11 +3,9 @@ package io.sentinelsync.gateway.protocol;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.CRC32;
-import java.util.zip.Deflater;
 
 /**
  * Builds one gzip member (RFC 1952) from DEFLATE blocks that do not refer to each other.
@@ -18,7 +16,6 @@ import java.util.zip.Deflater;
  */
 final class GzipBodyEncoder implements BodyEncoder {
     private static final Bytes HEADER = Bytes.wrap(HexFormat.of().parseHex("1f8b08000000000000ff"));
-    private static final int MAX_STORED_BLOCK_BYTES = 0xFFFF;
 
     private final Encoding encoding;
     private final CRC32 crc = new CRC32();
@@ -27,22 +24,6 @@ final class GzipBodyEncoder implements BodyEncoder {
 
     GzipBodyEncoder(Encoding encoding) {
         this.encoding = encoding;
-    }
-
-    static Bytes deflateIndependently(Bytes input) {
-        var deflater = new Deflater(Deflater.BEST_SPEED, true);
-        try {
-            deflater.setInput(input.array(), input.offset(), input.length());
-            byte[] output = new byte[input.length() / 2 + 64];
-            int size = deflater.deflate(output, 0, output.length, Deflater.SYNC_FLUSH);
-            while (size == output.length) {
-                output = Arrays.copyOf(output, 2 * size);
-                size += deflater.deflate(output, size, output.length - size, Deflater.SYNC_FLUSH);
-            }
-            return Bytes.wrap(output, 0, size);
-        } finally {
-            deflater.end();
-        }
     }
 
     @Override
@@ -58,9 +39,9 @@ final class GzipBodyEncoder implements BodyEncoder {
                 parts.add(data.getDeflatedBytes(encoding, input));
                 continue;
             }
-            for (int offset = 0; offset < input.length(); offset += MAX_STORED_BLOCK_BYTES) {
-                int length = Math.min(MAX_STORED_BLOCK_BYTES, input.length() - offset);
-                parts.add(createStoredBlockHeader(length, false));
+            for (int offset = 0; offset < input.length(); offset += Deflate.MAX_STORED_BLOCK_BYTES) {
+                int length = Math.min(Deflate.MAX_STORED_BLOCK_BYTES, input.length() - offset);
+                parts.add(Deflate.createStoredBlockHeader(length, false));
                 parts.add(input.slice(offset, length));
             }
         }
@@ -71,16 +52,9 @@ final class GzipBodyEncoder implements BodyEncoder {
     public Bytes finishBody() {
         return new BinaryWriter()
                 .writeRaw(unsentHeader)
-                .writeRaw(createStoredBlockHeader(0, true))
+                .writeRaw(Deflate.createStoredBlockHeader(0, true))
                 .writeInt(Integer.reverseBytes((int) crc.getValue()))
                 .writeInt(Integer.reverseBytes(inputSize))
-                .toBytes();
-    }
-
-    private static Bytes createStoredBlockHeader(int length, boolean isFinal) {
-        return new BinaryWriter(5)
-                .writeBoolean(isFinal)
-                .writeInt(Integer.reverseBytes(length | (~length << 16)))
                 .toBytes();
     }
 }

@@ -27,7 +27,7 @@ public record RSocketFrame(int streamId, int type, int flags, Bytes body) {
 
     public static final int FLAG_COMPLETE = 0x40;
     public static final int FLAG_NEXT = 0x20;
-    private static final int HEADER_BYTES = 6;
+    public static final int HEADER_BYTES = 6;
     /** An SDK closes a WebSocket on which no whole message arrives for 30 s, so longer lines are sent in fragments. */
     public static final int MAX_BODY_BYTES = 32 * 1024;
 
@@ -91,9 +91,11 @@ public record RSocketFrame(int streamId, int type, int flags, Bytes body) {
     }
 
     public ByteBuf encode(ByteBufAllocator allocator) {
-        return allocator
-                .ioBuffer(HEADER_BYTES + body.length())
-                .writeInt(streamId)
+        return writeTo(allocator.ioBuffer(HEADER_BYTES + body.length()));
+    }
+
+    public ByteBuf writeTo(ByteBuf buffer) {
+        return buffer.writeInt(streamId)
                 .writeShort((type << 10) | flags)
                 .writeBytes(body.array(), body.offset(), body.length());
     }

@@ -4,7 +4,8 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 
 /** One message of a sync stream. Lines are immutable, so any thread can encode them. */
-public sealed interface SyncLine permits CheckpointLine, DataLine, SyncLine.Complete, SyncLine.TokenExpiry {
+public sealed interface SyncLine
+        permits CheckpointLine, DataLine, SyncLine.Complete, SyncLine.PartialComplete, SyncLine.TokenExpiry {
     /** Returns the encoded line. Unless the line has a cached encoding, that is a view of what it appends to {@code buffer}. */
     Bytes encode(Encoding encoding, BinaryWriter buffer);
 
@@ -23,6 +24,24 @@ public sealed interface SyncLine permits CheckpointLine, DataLine, SyncLine.Comp
         private void writeTo(DocumentWriter writer) {
             writer.startObject();
             writer.writeName("last_op_id").writeId(checkpointId);
+            writer.endObject();
+        }
+    }
+
+    /**
+     * Makes the client validate the announced buckets whose priority number is at most {@code priority}, and publish their
+     * inserts and updates. It confirms no edit.
+     */
+    record PartialComplete(long checkpointId, int priority) implements SyncLine {
+        @Override
+        public Bytes encode(Encoding encoding, BinaryWriter buffer) {
+            return encoding.encodeLine("partial_checkpoint_complete", this::writeTo, buffer);
+        }
+
+        private void writeTo(DocumentWriter writer) {
+            writer.startObject();
+            writer.writeName("last_op_id").writeId(checkpointId);
+            writer.writeName("priority").writeInt(priority);
             writer.endObject();
         }
     }

@@ -100,8 +100,8 @@ public final class GatewayService implements AutoCloseable {
                 storage,
                 sentinel,
                 cluster.metadata()::readLatest,
-                (stream, rules) -> CompletableFuture.<BucketResolver>supplyAsync(
-                        () -> stream.compileRules(rules, settings.database())::resolveBuckets,
+                (stream, rules) -> CompletableFuture.supplyAsync(
+                        () -> BucketResolver.fromRules(stream.compileRules(rules, settings.database())),
                         threads.backgroundExecutor),
                 streamId -> new RowDecompressor(streamId, cluster.metadata()),
                 threads.resolutionExecutor,

@@ -28,6 +28,7 @@ final class BucketCursor {
 
     private boolean isAnnounced;
     private int announcedChecksum;
+    private int announcedCount;
     private long announcedLastOpId;
 
     /** {@code marker} is the one that the client reported for {@code afterOpId}. */
@@ -60,6 +61,14 @@ final class BucketCursor {
 
     int getPriority() {
         return priority;
+    }
+
+    int getAnnouncedPriority() {
+        return Math.max(CheckpointLine.HIGHEST_PRIORITY, priority);
+    }
+
+    int getAnnouncedCount() {
+        return announcedCount;
     }
 
     long getAfterOpId() {
@@ -102,8 +111,8 @@ final class BucketCursor {
         isAnnounced = true;
         announcedChecksum = summary.checksum();
         announcedLastOpId = summary.lastOpId();
-        return new CheckpointLine.Bucket(
-                getClientName(), summary.checksum(), Ints.saturatedCast(summary.count()), priority, reasons);
+        announcedCount = Ints.saturatedCast(summary.count());
+        return new CheckpointLine.Bucket(getClientName(), summary.checksum(), announcedCount, priority, reasons);
     }
 
     boolean hasUnsentOperations() {

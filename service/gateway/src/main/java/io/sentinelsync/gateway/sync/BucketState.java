@@ -303,8 +303,9 @@ final class BucketState {
             }
         }
         Collections.reverse(operations);
+        int maxBytes = view.allowsPartialCheckpoints() ? PartialCheckpoints.MAX_LINE_BYTES : MAX_LINE_BYTES;
         int count = 0;
-        for (long size = 0; count < operations.size() && size < MAX_LINE_BYTES; count++) {
+        for (long size = 0; count < operations.size() && size < maxBytes; count++) {
             size += operations.get(count).estimatePlainSize();
         }
         List<Operation> included = count == operations.size() ? operations : List.copyOf(operations.subList(0, count));

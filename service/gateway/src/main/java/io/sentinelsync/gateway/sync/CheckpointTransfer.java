@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.gateway.protocol.SyncLine;
@@ -66,11 +67,15 @@ final class CheckpointTransfer {
     /** The rules of the checkpoint at {@code point}. The view can move to later ones during a read. */
     private final BucketResolver resolver;
 
+    private final StreamId rulesId;
+
     private final Map<String, LookupRows> rowsByLookup = new HashMap<>();
     /** Set once storage has supplied the summaries that memory could not. */
     private @Nullable List<BucketSummary> summaries;
     /** Null until the checkpoint is announced. */
     private @Nullable Deque<BucketCursor> pendingCursors;
+    /** Null unless the announced checkpoint may be completed in parts. */
+    private @Nullable PartialCheckpoints partials;
 
     private List<SyncLine> unsentLines = new ArrayList<>(4);
     private int unsentBytes;
@@ -81,7 +86,9 @@ final class CheckpointTransfer {
     /** Whether no bucket of the announced checkpoint has an operation. */
     private boolean isEmpty;
 
-    private boolean hasReadPages;
+    /** Whether the lines are a download, which is worth compressing. */
+    private boolean isBulk;
+
     private boolean isStarted;
     private boolean hasReadLookups;
     /** Set when a worker has evaluated the rules, until the lookups that it lacked are read. */
@@ -94,6 +101,7 @@ final class CheckpointTransfer {
         this.point = view.getCheckpointPoint();
         this.gapCount = view.getGapCount();
         this.resolver = view.getResolver();
+        this.rulesId = view.getRulesId();
     }
 
     long getCheckpointId() {
@@ -109,6 +117,27 @@ final class CheckpointTransfer {
         Result result = runStep();
         isStarted = result != Result.NEEDS_BUCKETS && result != Result.THROTTLED;
         return result;
+    }
+
+    /**
+     * Returns whether the session should abandon this transfer, because the view's checkpoint has rows that would overtake the
+     * remaining ones. The next transfer continues each bucket where this one stopped. Requires a servable view.
+     */
+    boolean tryInterrupt() {
+        BucketCursor next = pendingCursors == null ? null : pendingCursors.peek();
+        long headId = view.getHead().checkpointId();
+        if (partials == null
+                || next == null
+                || headId <= getCheckpointId()
+                || !partials.hasMadeProgress(next)
+                || !view.allowsPartialCheckpoints()
+                || !view.getRulesId().equals(rulesId)) {
+            return false;
+        }
+        boolean mayAddUrgentBucket = next.getAnnouncedPriority() > CheckpointLine.HIGHEST_PRIORITY
+                && !selection.isResolvedAt(view, resolver, headId);
+        return (mayAddUrgentBucket || partials.hasUrgentChange(next, headId))
+                && session.getCheckpoints().tryInterrupt(partials.hasReducedBacklog());
     }
 
     private Result runStep() {
@@ -136,7 +165,7 @@ final class CheckpointTransfer {
     /** Sends the collected lines. Must also be called when the transfer is abandoned, because cursors count them as sent. */
     void flushLines() {
         if (!unsentLines.isEmpty()) {
-            session.sendLines(unsentLines, hasReadPages);
+            session.sendLines(unsentLines, isBulk);
             unsentLines = new ArrayList<>();
             unsentBytes = 0;
         }
@@ -216,7 +245,8 @@ final class CheckpointTransfer {
         }
         var found = new BucketSummary[cursors.size()];
         long minimumCheckpointId = Math.max(
-                session.getMinimumCheckpointId(), session.getMarkers().getReportedCheckpointId(point.streamId()));
+                session.getCheckpoints().getMinimumCheckpointId(),
+                session.getMarkers().getReportedCheckpointId(point.streamId()));
         List<Integer> missingIndexes = new ArrayList<>();
         for (int index = 0; index < found.length; index++) {
             BucketCursor cursor = cursors.get(index);
@@ -252,17 +282,23 @@ final class CheckpointTransfer {
     }
 
     private Result announceCheckpoint(List<BucketSummary> bucketSummaries) {
-        CheckpointLine line = selection.announceCheckpoint(
-                point.streamId(), getCheckpointId(), bucketSummaries, session.isCheckpointRequired(getCheckpointId()));
+        CheckpointProgress checkpoints = session.getCheckpoints();
+        OriginMarkers markers = session.getMarkers();
+        if (view.allowsPartialCheckpoints() && markers.showsOnlyRules(rulesId)) {
+            partials = new PartialCheckpoints(selection.getCursors(), bucketSummaries, resolver);
+        }
+        boolean isRequired = checkpoints.isCheckpointRequired(getCheckpointId()) || markers.needsCheckpoint();
+        CheckpointLine line =
+                selection.announceCheckpoint(point.streamId(), getCheckpointId(), bucketSummaries, isRequired);
         if (line == null) {
+            markers.recordAppliedRules(rulesId, view);
             return Result.UNCHANGED;
         }
-        session.recordAnnouncement(getCheckpointId());
-        hasWriteCheckpoint = session.isWriteCheckpoint(getCheckpointId());
+        checkpoints.recordAnnouncement(getCheckpointId());
+        hasWriteCheckpoint = checkpoints.isWriteCheckpoint(getCheckpointId());
         isEmpty = Iterables.all(bucketSummaries, summary -> summary.lastOpId() == 0);
-        session.getMarkers()
-                .announceCheckpoint(
-                        hasWriteCheckpoint ? line : line.withoutWriteCheckpoint(), view, isEmpty, this::addLine);
+        markers.announceCheckpoint(
+                hasWriteCheckpoint ? line : line.withoutWriteCheckpoint(), view, rulesId, isEmpty, this::addLine);
         pendingCursors = new ArrayDeque<>(line.buckets().size());
         for (BucketCursor cursor : selection.getCursors()) {
             if (cursor.hasUnsentOperations()) {
@@ -276,11 +312,21 @@ final class CheckpointTransfer {
 
     private Result sendData(Deque<BucketCursor> cursors) {
         while (!cursors.isEmpty()) {
-            if (unsentBytes >= MAX_UNSENT_BYTES) {
+            DataLine line = cursors.element().findUnsentLine();
+            if (partials != null) {
+                partials.takeCompletedPriority(cursors.element())
+                        .ifPresent(priority -> addLine(new SyncLine.PartialComplete(getCheckpointId(), priority)));
+                // Urgent rows must not wait for a storage read, and the session can interrupt only between two steps.
+                if (unsentBytes >= PartialCheckpoints.MAX_LINE_BYTES || (line == null && unsentBytes > 0)) {
+                    isBulk |= unsentBytes >= PartialCheckpoints.MAX_LINE_BYTES;
+                    session.limitBuffering();
+                    flushLines();
+                    return Result.SENDING;
+                }
+            } else if (unsentBytes >= MAX_UNSENT_BYTES) {
                 flushLines();
                 return Result.SENDING;
             }
-            DataLine line = cursors.element().findUnsentLine();
             if (!allowsLines(line == null ? discardedBytes : line.estimateSize())) {
                 flushLines();
                 return Result.NEEDS_MEMORY;
@@ -292,12 +338,13 @@ final class CheckpointTransfer {
                                 .readPages(
                                         point,
                                         cursors,
+                                        partials == null ? Integer.MAX_VALUE : PartialCheckpoints.MAX_LINE_BYTES,
                                         session,
                                         () -> session.isClosed() || !allowsLines(discardedBytes)),
                         pages -> addPages(pages, cursors));
                 return Result.READING;
             }
-            addLine(line);
+            addData(line, cursors.element());
             cursors.element().advancePast(line);
             if (!cursors.element().hasUnsentOperations()) {
                 cursors.remove().completeThrough(getCheckpointId());
@@ -307,8 +354,13 @@ final class CheckpointTransfer {
         if (!obsoleteMarkers.isEmpty()) {
             addDifference(List.of(), obsoleteMarkers);
         }
+        if (partials != null) {
+            // The whole checkpoint is in the same write, so the client gains nothing from applying a part of it first.
+            unsentLines.removeIf(SyncLine.PartialComplete.class::isInstance);
+        }
         addLine(new SyncLine.Complete(getCheckpointId()));
         flushLines();
+        session.getMarkers().recordAppliedRules(rulesId, view);
         return Result.COMPLETED;
     }
 
@@ -322,7 +374,7 @@ final class CheckpointTransfer {
             return;
         }
         discardedBytes = 0;
-        hasReadPages = true;
+        isBulk = true;
         List<BucketCursor> unfinished = new ArrayList<>();
         for (Page page : pages) {
             BucketCursor cursor = cursors.remove();
@@ -357,7 +409,7 @@ final class CheckpointTransfer {
             addMarker(next, cursor);
         }
         if (page.line() != null) {
-            addLine(page.line());
+            addData(page.line(), cursor);
         }
         if (isReplaced && previous != null) {
             addDifference(List.of(), List.of(previous.getName()));
@@ -384,6 +436,13 @@ final class CheckpointTransfer {
 
     private boolean allowsLines(int byteCount) {
         return session.getActor().getEnvironment().sendBudget().allowsLines(byteCount, session.isConfirmationDue());
+    }
+
+    private void addData(DataLine line, BucketCursor cursor) {
+        addLine(line);
+        if (partials != null) {
+            partials.recordSentOperations(cursor, line.getOperationCount());
+        }
     }
 
     private void addLine(SyncLine line) {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buckets without rows, in whose names one client stores what its other buckets would not show at its next connect.
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
  *       client would look new, and could get a lower checkpoint from another stream (P4).
  *   <li>{@code STREAM#~unconfirmed-NONCE} is in a checkpoint without a write checkpoint. The client gets none until a stream
  *       has committed the cutover request with that nonce or a later one, even after a reconnect with rows (P3).
+ *   <li>{@code STREAM#~rules-ID} is in every checkpoint of a rule set with partial checkpoints. It names the rules of the rows
+ *       that the client shows. A partial checkpoint of other rules would mix old and new rows (I14), and the client deletes its
+ *       old buckets at the announcement, so after a reconnect nothing else shows that a change is incomplete.
  * </ul>
  *
  * A marker selects no stream or bucket, so a forged one affects only its sender.
@@ -31,11 +35,15 @@ import java.util.stream.Stream;
 final class OriginMarkers {
     private static final String EMPTY_SUFFIX = "#~empty";
     private static final String UNCONFIRMED_INFIX = "#~unconfirmed-";
-    private static final Pattern NAME_PATTERN =
-            Pattern.compile("[0-9a-f]{12}(?:" + EMPTY_SUFFIX + "|" + UNCONFIRMED_INFIX + "[0-9a-f]{16})");
+    private static final String RULES_INFIX = "#~rules-";
+    private static final Pattern NAME_PATTERN = Pattern.compile("[0-9a-f]{12}(?:%s|%s[0-9a-f]{16}|%s[0-9a-f]{1,12})"
+            .formatted(EMPTY_SUFFIX, UNCONFIRMED_INFIX, RULES_INFIX));
+
+    /** Stands for the rules of a client that changes them, or that has buckets without a marker. No generated ID equals it. */
+    private static final StreamId UNKNOWN_RULES_ID = new StreamId(0);
 
     /** Bounds a session's memory. The client deletes further markers, because the first checkpoint does not list them. */
-    private static final int MAX_REPORTED_COUNT = 4;
+    private static final int MAX_REPORTED_COUNT = 8;
 
     private static final int LOWEST_PRIORITY = 3;
 
@@ -46,6 +54,12 @@ final class OriginMarkers {
     private List<String> storedNames;
 
     private long cutoverNonce;
+
+    /** The rules of the rows that the client shows once it has read all lines; null until a new client's first announcement. */
+    private @Nullable StreamId appliedRulesId;
+
+    /** Set from the completion of a change of rules until the next announcement, which replaces the marker of the earlier ones. */
+    private boolean isRulesMarkerOutdated;
 
     OriginMarkers(Map<String, Long> positions) {
         storedNames = List.copyOf(positions.entrySet().stream()
@@ -58,6 +72,16 @@ final class OriginMarkers {
                         name -> StreamId.parse(name.substring(0, name.indexOf('#'))),
                         name -> positions.getOrDefault(name, 0L),
                         Math::max)));
+        List<StreamId> rulesIds = storedNames.stream()
+                .filter(name -> name.contains(RULES_INFIX))
+                .map(name -> StreamId.parse(name.substring(name.indexOf('-') + 1)))
+                .distinct()
+                .toList();
+        if (rulesIds.size() == 1) {
+            appliedRulesId = rulesIds.get(0);
+        } else if (!positions.isEmpty()) {
+            appliedRulesId = UNKNOWN_RULES_ID;
+        }
     }
 
     /** Returns the highest position that the client reported in a marker of {@code streamId}, or 0. */
@@ -80,19 +104,44 @@ final class OriginMarkers {
         cutoverNonce = nonce;
     }
 
+    /** Returns whether the client shows no row of other rules than those with {@code rulesId}. */
+    boolean showsOnlyRules(StreamId rulesId) {
+        return appliedRulesId == null || appliedRulesId.equals(rulesId);
+    }
+
+    /** Reports that the client gets a whole checkpoint of the rules with {@code rulesId}, or that one changes nothing for it. */
+    void recordAppliedRules(StreamId rulesId, StreamView view) {
+        if (!rulesId.equals(appliedRulesId)) {
+            appliedRulesId = rulesId;
+            isRulesMarkerOutdated = view.allowsPartialCheckpoints();
+        }
+    }
+
+    /** Returns whether a further checkpoint must replace a marker, even if no bucket changes. */
+    boolean needsCheckpoint() {
+        return isRulesMarkerOutdated;
+    }
+
     /**
      * Passes {@code line} with its markers to {@code output}, and then the operations that make an SDK store the new ones. The
      * caller's data must follow those.
      *
      * @param isEmpty whether no bucket of the checkpoint has an operation
      */
-    void announceCheckpoint(CheckpointLine line, StreamView view, boolean isEmpty, Consumer<SyncLine> output) {
-        if (storedNames.isEmpty() && line.hasWriteCheckpoint() && !isEmpty) {
+    void announceCheckpoint(
+            CheckpointLine line, StreamView view, StreamId rulesId, boolean isEmpty, Consumer<SyncLine> output) {
+        if (!rulesId.equals(appliedRulesId)) {
+            // The connection can end before or after the client applies the new rules, and a rollback can then bring
+            // back the old ones.
+            appliedRulesId = appliedRulesId == null ? rulesId : UNKNOWN_RULES_ID;
+        }
+        isRulesMarkerOutdated = false;
+        if (storedNames.isEmpty() && line.hasWriteCheckpoint() && !isEmpty && !view.allowsPartialCheckpoints()) {
             output.accept(line);
             return;
         }
         List<String> previousNames = storedNames;
-        List<String> requiredNames = new ArrayList<>(2);
+        List<String> requiredNames = new ArrayList<>(3);
         if (!line.hasWriteCheckpoint()) {
             requiredNames.add(
                     view.getStreamId() + UNCONFIRMED_INFIX + HexFormat.of().toHexDigits(cutoverNonce));
@@ -100,8 +149,12 @@ final class OriginMarkers {
         if (isEmpty) {
             requiredNames.add(view.getStreamId() + EMPTY_SUFFIX);
         }
+        if (view.allowsPartialCheckpoints()) {
+            requiredNames.add(formatRulesMarker(view));
+        }
         storedNames = Stream.concat(
-                        requiredNames.stream(), previousNames.stream().filter(name -> name.endsWith(EMPTY_SUFFIX)))
+                        requiredNames.stream(),
+                        previousNames.stream().filter(name -> !name.contains(UNCONFIRMED_INFIX)))
                 .distinct()
                 .toList();
         List<String> addedNames = subtractNames(storedNames, previousNames);
@@ -121,7 +174,7 @@ final class OriginMarkers {
     }
 
     /**
-     * Returns the markers of earlier empty checkpoints, which the caller must remove before it completes the announced one.
+     * Returns the markers of earlier empty checkpoints and rules, which the caller must remove before it completes the announced one.
      * They stay listed until then, so that the client has a bucket wherever the connection ends.
      */
     List<String> removeObsoleteMarkers(StreamView view, boolean isEmpty) {
@@ -129,11 +182,16 @@ final class OriginMarkers {
             return List.of();
         }
         List<String> obsoleteNames = storedNames.stream()
-                .filter(name ->
-                        name.endsWith(EMPTY_SUFFIX) && !(isEmpty && name.equals(view.getStreamId() + EMPTY_SUFFIX)))
+                .filter(name -> name.contains(RULES_INFIX)
+                        ? !(view.allowsPartialCheckpoints() && name.equals(formatRulesMarker(view)))
+                        : name.endsWith(EMPTY_SUFFIX) && !(isEmpty && name.equals(view.getStreamId() + EMPTY_SUFFIX)))
                 .toList();
         storedNames = subtractNames(storedNames, obsoleteNames);
         return obsoleteNames;
+    }
+
+    private String formatRulesMarker(StreamView view) {
+        return view.getStreamId() + RULES_INFIX + appliedRulesId;
     }
 
     private static List<String> subtractNames(List<String> names, List<String> excludedNames) {

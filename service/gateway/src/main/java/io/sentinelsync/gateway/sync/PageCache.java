@@ -15,7 +15,7 @@ public final class PageCache {
     private static final int COPIES_PER_PAGE = 3;
 
     /** A page is valid at every checkpoint at which the bucket's last operation is {@code lastOpId}. */
-    record Key(StreamId streamId, BucketRange range, long lastOpId) {}
+    record Key(StreamId streamId, BucketRange range, long lastOpId, int maxBytes) {}
 
     private final Cache<Key, Page> pages;
     private final Map<Key, CompletableFuture<Page>> pendingReads = new ConcurrentHashMap<>();

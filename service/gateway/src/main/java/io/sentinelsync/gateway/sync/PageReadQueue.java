@@ -42,24 +42,32 @@ final class PageReadQueue {
 
     /** Returns the next page of each cursor in a prefix of {@code pendingCursors}, which is empty only if the read was cancelled. */
     CompletableFuture<List<Page>> readPages(
-            ReadPoint point, Queue<BucketCursor> pendingCursors, Session session, BooleanSupplier isCancelled) {
+            ReadPoint point,
+            Queue<BucketCursor> pendingCursors,
+            int maxBytes,
+            Session session,
+            BooleanSupplier isCancelled) {
         BucketCursor first = pendingCursors.element();
         ReadClass downloadClass = first.isFullDownload() ? ReadClass.FULL_DOWNLOAD : ReadClass.INCREMENTAL;
         ReadQueue queue = queues.computeIfAbsent(
                 session.isConfirmationDue() ? ReadClass.CONFIRMATION : downloadClass, ignored -> new ReadQueue());
         if (isCacheable(first)) {
             var key = new PageCache.Key(
-                    point.streamId(), requireNonNull(first.findCanonicalRange()), first.getAnnouncedLastOpId());
+                    point.streamId(),
+                    requireNonNull(first.findCanonicalRange()),
+                    first.getAnnouncedLastOpId(),
+                    maxBytes);
             return environment
                     .pageCache()
                     .getPage(
                             key,
-                            () -> queue.submitRead(point, () -> false, List.of(first))
+                            () -> queue.submitRead(point, maxBytes, () -> false, List.of(first))
                                     .thenApply(pages -> pages.get(0)))
                     .thenApply(List::of);
         }
         return queue.submitRead(
                 point,
+                maxBytes,
                 isCancelled,
                 pendingCursors.stream()
                         .takeWhile(cursor -> !isCacheable(cursor) && cursor.getPriority() == first.getPriority())
@@ -77,7 +85,7 @@ final class PageReadQueue {
         private int activeCount;
 
         CompletableFuture<List<Page>> submitRead(
-                ReadPoint point, BooleanSupplier isCancelled, List<BucketCursor> cursors) {
+                ReadPoint point, int maxBytes, BooleanSupplier isCancelled, List<BucketCursor> cursors) {
             List<BucketRange> ranges =
                     cursors.stream().map(BucketCursor::getRange).toList();
             List<String> names =
@@ -95,7 +103,9 @@ final class PageReadQueue {
                                     .readPages(
                                             point,
                                             ranges,
-                                            environment.sendBudget().getPageBytes()))
+                                            Math.min(
+                                                    maxBytes,
+                                                    environment.sendBudget().getPageBytes())))
                     .thenCompose(pages -> decompressor
                             .loadDictionaries(pages.stream()
                                     .flatMap(page -> page.operations().stream())

@@ -1,6 +1,5 @@
 package io.sentinelsync.gateway.sync;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -30,7 +29,6 @@ public final class Session {
     public record Progress(String state, @Nullable StreamId stream, boolean isFeedLive) {}
 
     private static final int NO_REVISION = -1;
-    private static final long UNKNOWN_CHECKPOINT_ID = Long.MAX_VALUE;
 
     private final RuleSetActor actor;
     private final AuthenticatedUser user;
@@ -42,6 +40,7 @@ public final class Session {
     private final BucketSelection selection;
     private final OriginMarkers markers;
     private final SessionCutover cutover;
+    private final CheckpointProgress checkpoints;
     private final boolean reportsDataBuckets;
     private volatile SessionState state = SessionState.CONNECTING;
     private volatile @Nullable StreamView view;
@@ -61,25 +60,7 @@ public final class Session {
 
     private boolean isResponseScheduled;
     private boolean isResponseStarted;
-    private boolean hasIncompleteCheckpoint;
-    /** No lower checkpoint may be announced (I7). */
-    private long minimumCheckpointId;
-    /** A checkpoint at least this high must be completed even if no bucket changes. */
-    private long requiredCheckpointId;
-    /** The highest answer to a checkpoint request of this user. */
-    private long answeredCheckpointId;
-    /**
-     * A lower checkpoint is announced without a write checkpoint. A client that reports no bucket can hold a write checkpoint
-     * of another service, which every ID here exceeds, so only a checkpoint from after its connect may confirm its edits (P3).
-     * A marker continues that wait after a reconnect.
-     */
-    private long firstWriteCheckpointId;
-
-    /** Whether the last announcement had no write checkpoint. A stream can commit the cutover request after its checkpoint. */
-    private boolean lacksWriteCheckpoint;
-
-    private long completedCheckpointId;
-    private long completedAtNanos;
+    private boolean isBufferingLimited;
 
     Session(RuleSetActor actor, AuthenticatedUser user, StreamRequest request, SessionOutput output) {
         this.actor = actor;
@@ -93,7 +74,8 @@ public final class Session {
         this.clientId = request.clientId();
         this.output = output;
         this.selection = new BucketSelection(request);
-        this.completedAtNanos = actor.getEnvironment().nanoClock().getAsLong();
+        this.checkpoints =
+                new CheckpointProgress(actor.getEnvironment().nanoClock().getAsLong());
     }
 
     /** Reports that the output has become writable. */
@@ -176,8 +158,8 @@ public final class Session {
         return view;
     }
 
-    long getMinimumCheckpointId() {
-        return minimumCheckpointId;
+    CheckpointProgress getCheckpoints() {
+        return checkpoints;
     }
 
     boolean isClosed() {
@@ -185,21 +167,14 @@ public final class Session {
     }
 
     boolean isConfirmationDue() {
-        return answeredCheckpointId > completedCheckpointId;
-    }
-
-    /** Returns whether {@code checkpointId} must be sent even if it changes no bucket. */
-    boolean isCheckpointRequired(long checkpointId) {
-        return hasIncompleteCheckpoint
-                || (lacksWriteCheckpoint && isWriteCheckpoint(checkpointId))
-                || (requiredCheckpointId > completedCheckpointId && checkpointId > completedCheckpointId);
+        return checkpoints.isConfirmationDue();
     }
 
     /** Starts serving from {@code firstView}, at a checkpoint of at least {@code firstCheckpointId}. */
     void startSync(StreamView firstView, long firstCheckpointId, boolean needsCutover) {
         if (state == SessionState.CONNECTING) {
             state = SessionState.WAITING_FOR_CHECKPOINT;
-            minimumCheckpointId = firstCheckpointId;
+            checkpoints.setMinimumCheckpointId(firstCheckpointId);
             if (needsCutover) {
                 cutover.withholdOwnView();
             }
@@ -215,8 +190,9 @@ public final class Session {
                 reportsDataBuckets ? markers.findStoredNonce() : Optional.of(cutoverRequests.getNextNonce());
         awaitedNonce.ifPresent(nonce -> {
             markers.setCutoverNonce(nonce);
-            firstWriteCheckpointId =
-                    cutoverRequests.findCommittedCheckpointId(firstView, nonce).orElse(UNKNOWN_CHECKPOINT_ID);
+            cutoverRequests
+                    .findCommittedCheckpointId(firstView, nonce)
+                    .ifPresentOrElse(checkpoints::setFirstWriteCheckpointId, checkpoints::withholdWriteCheckpoint);
         });
     }
 
@@ -224,18 +200,14 @@ public final class Session {
         return markers;
     }
 
-    boolean isWriteCheckpoint(long checkpointId) {
-        return checkpointId >= firstWriteCheckpointId;
-    }
-
     /** Reports that the stream of {@code awaitedView} has committed this session's cutover request at {@code checkpointId}. */
     void onCutoverCommitted(StreamView awaitedView, long checkpointId) {
         cutover.markCommitted(awaitedView);
-        if (firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID) {
-            firstWriteCheckpointId = checkpointId;
-            requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
+        if (checkpoints.isWriteCheckpointWithheld()) {
+            checkpoints.setFirstWriteCheckpointId(checkpointId);
+            checkpoints.requireCheckpoint(checkpointId);
         }
-        if (awaitedView == view && answeredCheckpointId == 0 && !cutover.isOwnViewWithheld()) {
+        if (awaitedView == view && !checkpoints.hasAnswer() && !cutover.isOwnViewWithheld()) {
             awaitedView.schedulePaced(this);
         } else {
             actor.getScheduler().scheduleSession(this);
@@ -248,24 +220,21 @@ public final class Session {
     }
 
     void requireCheckpoint(long checkpointId) {
-        requiredCheckpointId = Math.max(requiredCheckpointId, checkpointId);
+        checkpoints.requireCheckpoint(checkpointId);
         actor.getScheduler().scheduleSession(this);
     }
 
     void confirmCheckpoint(long checkpointId) {
-        answeredCheckpointId = Math.max(answeredCheckpointId, checkpointId);
+        checkpoints.recordAnswer(checkpointId);
         requireCheckpoint(checkpointId);
     }
 
-    void recordAnnouncement(long checkpointId) {
-        checkState(
-                checkpointId >= minimumCheckpointId,
-                "checkpointId=%s is below minimumCheckpointId=%s",
-                checkpointId,
-                minimumCheckpointId);
-        minimumCheckpointId = checkpointId;
-        hasIncompleteCheckpoint = true;
-        lacksWriteCheckpoint = !isWriteCheckpoint(checkpointId);
+    /** Keeps the output from buffering so much of a download that an urgent row would wait behind it. */
+    void limitBuffering() {
+        if (!isBufferingLimited) {
+            isBufferingLimited = true;
+            output.limitBuffering();
+        }
     }
 
     void sendLines(List<SyncLine> lines, boolean isBulk) {
@@ -334,8 +303,8 @@ public final class Session {
                 UserInspection.truncateText(clientId),
                 output.describeTransport(),
                 state == SessionState.CURRENT ? output.describeDelivery() : state.getLabel(),
-                completedCheckpointId,
-                NANOSECONDS.toMillis(nowNanos - completedAtNanos),
+                checkpoints.getCompletedCheckpointId(),
+                NANOSECONDS.toMillis(nowNanos - checkpoints.getCompletedAtNanos()),
                 view == null ? 0 : view.getHead().checkpointId(),
                 listsBuckets
                         ? selection.getCursors().stream()
@@ -385,7 +354,7 @@ public final class Session {
             }
         }
         boolean isServed = routedView == view && !cutover.isOwnViewWithheld();
-        cutover.awaitRequest(!isServed || firstWriteCheckpointId == UNKNOWN_CHECKPOINT_ID ? routedView : null);
+        cutover.awaitRequest(!isServed || checkpoints.isWriteCheckpointWithheld() ? routedView : null);
         return isServed;
     }
 
@@ -424,18 +393,25 @@ public final class Session {
             state = SessionState.THROTTLED;
             actor.getScheduler().scheduleRetry(this);
         } else {
-            if (transfer != null
-                    && !transfer.isStarted()
-                    && selection.isResolvedAt(
-                            selectedView,
-                            selectedView.getResolver(),
-                            selectedView.getHead().checkpointId())) {
-                // The head needs the same buckets, so moving to it loses nothing and can save a storage read.
+            if (transfer != null && isSuperseded(transfer, selectedView)) {
                 abandonTransfer();
             }
             advanceTransfer(
                     selectedView, transfer != null ? transfer : new CheckpointTransfer(this, selection, selectedView));
         }
+    }
+
+    /** Returns whether to continue at the checkpoint of the head of {@code currentView} instead of that of {@code current}. */
+    private boolean isSuperseded(CheckpointTransfer current, StreamView currentView) {
+        if (current.isStarted()) {
+            // The next transfer would be throttled, and the download with it.
+            return currentView.allowsPartialCheckpoints()
+                    && actor.getWorkLimiter().allowsWork(userKey)
+                    && current.tryInterrupt();
+        }
+        // If the head needs the same buckets, moving to it loses nothing and can save a storage read.
+        return selection.isResolvedAt(
+                currentView, currentView.getResolver(), currentView.getHead().checkpointId());
     }
 
     private void advanceTransfer(StreamView currentView, CheckpointTransfer current) {
@@ -444,9 +420,9 @@ public final class Session {
         switch (current.advanceState()) {
             case COMPLETED -> {
                 markCurrent();
-                hasIncompleteCheckpoint = false;
-                completedCheckpointId = current.getCheckpointId();
-                completedAtNanos = actor.getEnvironment().nanoClock().getAsLong();
+                checkpoints.recordCompletion(
+                        current.getCheckpointId(),
+                        actor.getEnvironment().nanoClock().getAsLong());
             }
             case UNCHANGED -> markCurrent();
             case NEEDS_BUCKETS -> {
@@ -474,10 +450,10 @@ public final class Session {
                 actor.getScheduler().scheduleSession(this);
             }
         }
-        if (wasSuspended && transfer == null) {
-            // Checkpoints and routing changes during the transfer were not acted on.
+        if (transfer == null && (wasSuspended || (state == SessionState.CURRENT && markers.needsCheckpoint()))) {
+            // Checkpoints and routing changes during the transfer were not acted on, or a marker is outdated.
             actor.getScheduler().scheduleSession(this);
-        } else if (requiredCheckpointId > current.getCheckpointId()) {
+        } else if (checkpoints.requiresCheckpointAbove(current.getCheckpointId())) {
             currentView.awaitCheckpoint(this);
         }
     }

@@ -28,6 +28,9 @@ public interface SessionOutput {
     /** Gives the queued lines the priority of a confirmation, which has to wait for them. */
     default void expediteLines() {}
 
+    /** Makes the transport report a slow client before the kernel has buffered seconds of data for it. */
+    default void limitBuffering() {}
+
     /** Returns false while too many bytes are unsent. When that ends, the transport calls {@link Session#resumeOutput}. */
     boolean isWritable();
 

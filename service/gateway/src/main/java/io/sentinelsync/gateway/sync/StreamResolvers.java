@@ -1,8 +1,11 @@
 package io.sentinelsync.gateway.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,11 @@ final class StreamResolvers {
     @Nullable
     BucketResolver findResolver(int revision) {
         return resolvers.get(revision);
+    }
+
+    /** Requires that {@link #findResolver} finds {@code revision}. */
+    StreamId getRulesId(int revision) {
+        return requireNonNull(requestedRules.get(revision)).id();
     }
 
     /**

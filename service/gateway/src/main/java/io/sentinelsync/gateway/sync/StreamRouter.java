@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ShardId;
@@ -209,7 +210,10 @@ final class StreamRouter {
     }
 
     private void updateRules(MetadataView metadata) {
-        views.forEach((streamId, view) ->
-                metadata.get(StreamRecord.TABLE.getKey(streamId)).ifPresent(view::updateRules));
+        RuleSetOptions options = RuleSetOptions.readFrom(metadata, name);
+        views.forEach((streamId, view) -> {
+            view.updateOptions(options);
+            metadata.get(StreamRecord.TABLE.getKey(streamId)).ifPresent(view::updateRules);
+        });
     }
 }

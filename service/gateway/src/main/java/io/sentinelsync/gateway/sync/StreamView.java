@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.sync;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Buckets;
@@ -83,6 +84,7 @@ final class StreamView implements StreamFeedListener {
     private @Nullable StreamRecord streamRecord;
     private long lastRequestCheckpointId;
     private long gapCount;
+    private boolean allowsPartialCheckpoints;
     private boolean hasHead;
     private boolean isClosed;
     private boolean isSendScheduled;
@@ -162,6 +164,19 @@ final class StreamView implements StreamFeedListener {
     /** Returns the rules of the head's checkpoint. Requires {@link #isServable}. */
     BucketResolver getResolver() {
         return requireNonNull(resolvers.findResolver(head.rules().published()));
+    }
+
+    /** Returns the ID of the rules of the head's checkpoint, which no other stream or revision has. Requires {@link #isServable}. */
+    StreamId getRulesId() {
+        return resolvers.getRulesId(head.rules().published());
+    }
+
+    boolean allowsPartialCheckpoints() {
+        return allowsPartialCheckpoints;
+    }
+
+    void updateOptions(RuleSetOptions options) {
+        allowsPartialCheckpoints = options.partialCheckpoints();
     }
 
     /** See {@link StreamRecord#findTokenPolicy}. */

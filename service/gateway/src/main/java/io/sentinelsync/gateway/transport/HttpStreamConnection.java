@@ -67,12 +67,13 @@ final class HttpStreamConnection extends StreamConnection {
     }
 
     @Override
-    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
-        return bodyEncoder.encodeLines(lines, isBulk, buffer);
+    EncodedBatch encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
+        List<Bytes> parts = bodyEncoder.encodeLines(lines, isBulk, buffer);
+        int byteCount = countBytes(parts);
+        return new EncodedBatch(byteCount, () -> writeEncoded(parts, byteCount));
     }
 
-    @Override
-    ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
+    private ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
         if (!isChunked) {
             return writer.writeBytes(parts, byteCount);
         }

@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -23,19 +25,26 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.protocol.Deflate;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
 import io.sentinelsync.gateway.protocol.RequestParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the client's frames on a WebSocket: one SETUP, then one stream request with its credits. */
 final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> implements UploadLimiter.Receiver {
     private static final long REQUEST_TIMEOUT_SECONDS = 30;
     private static final long REFUSAL_CLOSE_DELAY_MILLIS = 100;
-    private static final int MAX_DEFERRED_FRAMES = 8;
+    private static final int MAX_DEFERRED_MESSAGES = 8;
+
+    /** The expansion with which a large compressed request counts against its user's limits until its size is known. */
+    private static final int ASSUMED_COMPRESSION_RATIO = 16;
+
+    private record Message(Bytes content, boolean isCompressed) {}
 
     private final Channel channel;
     private final @Nullable String ruleSet;
@@ -43,13 +52,15 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     private final UploadLimiter uploadLimiter;
     private final RequestQueue connectQueue;
     private final Runnable requestWaitCanceller;
+    private final boolean isCompressionEnabled;
     /** Null before SETUP. */
     private @Nullable CompletableFuture<Caller> authentication;
 
     private boolean hasBsonMetadata;
     private boolean hasBsonData;
-    /** The frames that arrived while the token was being verified; null at other times. */
-    private @Nullable List<RSocketFrame> deferredFrames;
+    private boolean hasInflatedLargeMessage;
+    /** The messages that arrived while the token was being verified or a worker was inflating; null at other times. */
+    private @Nullable List<Message> deferredMessages;
 
     private @Nullable Future<?> lastReply;
     private @Nullable Caller caller;
@@ -60,8 +71,10 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
             @Nullable String ruleSet,
             TransportContext context,
             UploadLimiter uploadLimiter,
-            RequestQueue connectQueue) {
+            RequestQueue connectQueue,
+            boolean isCompressionEnabled) {
         this.connectQueue = connectQueue;
+        this.isCompressionEnabled = isCompressionEnabled;
         this.channel = channel;
         this.ruleSet = ruleSet;
         this.context = context;
@@ -69,7 +82,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         this.requestWaitCanceller = context.connections().awaitRequest(channel, REQUEST_TIMEOUT_SECONDS);
     }
 
-    /** Completes the WebSocket handshake. It declines permessage-deflate, which needs zlib state per connection. */
+    /** Completes the WebSocket handshake. */
     static void upgradeChannel(
             Channel channel,
             FullHttpRequest request,
@@ -78,14 +91,19 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
             UploadLimiter uploadLimiter,
             RequestQueue connectQueue) {
         int maxBytes = context.limits().maxRequestBytes();
+        String extension = PerMessageDeflate.negotiateExtension(request);
+        var headers = new DefaultHttpHeaders();
+        if (extension != null) {
+            headers.set(HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS, extension);
+        }
         try {
-            Futures.ignoreResult(
-                    new WebSocketServerHandshaker13(request.uri(), null, false, maxBytes).handshake(channel, request));
+            Futures.ignoreResult(new WebSocketServerHandshaker13(request.uri(), null, extension != null, maxBytes)
+                    .handshake(channel, request, headers, channel.newPromise()));
         } catch (WebSocketHandshakeException e) {
             throw GatewayError.INVALID_REQUEST.createException(
                     "Expected POST or a WebSocket upgrade: " + e.getMessage());
         }
-        var handler = new RSocketHandler(channel, ruleSet, context, uploadLimiter, connectQueue);
+        var handler = new RSocketHandler(channel, ruleSet, context, uploadLimiter, connectQueue, extension != null);
         uploadLimiter.setReceiver(handler);
         channel.pipeline().replace(HttpRequestHandler.class, "rsocket", handler);
         channel.pipeline().addBefore("rsocket", "aggregator", new WebSocketFrameAggregator(maxBytes));
@@ -122,10 +140,11 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     protected void channelRead0(ChannelHandlerContext handlerContext, WebSocketFrame message) {
         // Only a binary message frees its bytes: a control frame can arrive between the fragments of one.
         if (message instanceof BinaryWebSocketFrame) {
-            if (deferredFrames == null) {
+            if (deferredMessages == null) {
                 uploadLimiter.releaseBytes();
             }
-            runOrFail(0, () -> handleFrame(RSocketFrame.parse(Bytes.wrap(ByteBufUtil.getBytes(message.content())))));
+            Bytes content = Bytes.wrap(ByteBufUtil.getBytes(message.content()));
+            runOrFail(0, () -> handleMessage(new Message(content, PerMessageDeflate.isCompressed(message))));
         } else if (message instanceof PingWebSocketFrame) {
             sendReply(new PongWebSocketFrame(message.content().retain()));
         } else if (!(message instanceof PongWebSocketFrame)) {
@@ -133,14 +152,73 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         }
     }
 
-    private void handleFrame(RSocketFrame frame) {
-        if (deferredFrames == null) {
-            runOrFail(frame.streamId(), () -> dispatchFrame(frame));
-        } else if (deferredFrames.size() < MAX_DEFERRED_FRAMES) {
-            deferredFrames.add(frame);
-        } else {
-            Futures.ignoreResult(channel.close());
+    private void handleMessage(Message message) {
+        if (deferredMessages != null) {
+            if (deferredMessages.size() < MAX_DEFERRED_MESSAGES) {
+                deferredMessages.add(message);
+            } else {
+                Futures.ignoreResult(channel.close());
+            }
+            return;
         }
+        int maxBytes =
+                Math.min(UploadLimiter.MAX_ANONYMOUS_BYTES, context.limits().maxRequestBytes());
+        Bytes content =
+                message.isCompressed() ? Deflate.inflateMessage(message.content(), maxBytes) : message.content();
+        if (content != null) {
+            handleFrame(content);
+        } else if (caller != null && stream == null && !hasInflatedLargeMessage) {
+            hasInflatedLargeMessage = true;
+            deferMessagesUntil(inflateLargeMessage(caller, message.content()), this::handleFrame);
+        } else {
+            throw createExpansionError(maxBytes);
+        }
+    }
+
+    /** Only the stream request may be large. A worker inflates it, after the token and the user's rate limit are checked. */
+    private CompletableFuture<Bytes> inflateLargeMessage(Caller authenticated, Bytes compressed) {
+        int maxBytes = context.limits().maxRequestBytes();
+        long assumedBytes = UploadLimiter.MAX_ANONYMOUS_BYTES + (long) ASSUMED_COMPRESSION_RATIO * compressed.length();
+        return context.parseRequest(authenticated, (int) Math.min(maxBytes, assumedBytes), () -> {
+            Bytes content = Deflate.inflateMessage(compressed, maxBytes);
+            if (content == null) {
+                throw createExpansionError(maxBytes);
+            }
+            return content;
+        });
+    }
+
+    private static ServiceException createExpansionError(int maxBytes) {
+        return GatewayError.REQUEST_TOO_LARGE.createException(
+                "A compressed WebSocket message expands to more than %d bytes.".formatted(maxBytes));
+    }
+
+    /** Handles further messages after {@code resultHandler} has received the result of {@code step}. */
+    private <T> void deferMessagesUntil(CompletableFuture<T> step, Consumer<T> resultHandler) {
+        List<Message> messages = new ArrayList<>();
+        deferredMessages = messages;
+        Futures.onCompletion(
+                step,
+                (result, failure) -> {
+                    if (failure != null) {
+                        failConnection(0, ServiceException.from(failure));
+                        return;
+                    }
+                    deferredMessages = null;
+                    if (!messages.isEmpty()) {
+                        uploadLimiter.releaseBytes();
+                    }
+                    runOrFail(0, () -> {
+                        resultHandler.accept(result);
+                        messages.forEach(this::handleMessage);
+                    });
+                },
+                channel.eventLoop());
+    }
+
+    private void handleFrame(Bytes content) {
+        RSocketFrame frame = RSocketFrame.parse(content);
+        runOrFail(frame.streamId(), () -> dispatchFrame(frame));
     }
 
     private void dispatchFrame(RSocketFrame frame) {
@@ -167,26 +245,10 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         hasBsonMetadata = isBson(setup.metadataType());
         hasBsonData = isBson(setup.dataType());
         String token = parseMetadata(setup.payload().metadata()).path("token").textValue();
-        List<RSocketFrame> frames = new ArrayList<>();
-        deferredFrames = frames;
         authentication = connectQueue
                 .awaitStart(setup.payload().metadata().length())
                 .thenCompose(ignored -> context.authenticateCaller(ruleSet, token, false));
-        Futures.onCompletion(
-                authentication,
-                (authenticated, failure) -> {
-                    if (failure != null) {
-                        failConnection(0, ServiceException.from(failure));
-                        return;
-                    }
-                    caller = authenticated;
-                    deferredFrames = null;
-                    if (!frames.isEmpty()) {
-                        uploadLimiter.releaseBytes();
-                    }
-                    frames.forEach(this::handleFrame);
-                },
-                channel.eventLoop());
+        deferMessagesUntil(authentication, authenticated -> caller = authenticated);
     }
 
     private void openStream(Caller authenticated, int streamId, RSocketFrame.Demand demand) {
@@ -196,7 +258,8 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
                     "Expected the metadata path %s.".formatted(RequestPath.SYNC_STREAM));
         }
         requestWaitCanceller.run();
-        var opened = new RSocketStreamConnection(channel, context, authenticated.user(), streamId);
+        var opened =
+                new RSocketStreamConnection(channel, context, authenticated.user(), streamId, isCompressionEnabled);
         stream = opened;
         opened.addCredit(demand.credit());
         Bytes data = demand.payload().data();

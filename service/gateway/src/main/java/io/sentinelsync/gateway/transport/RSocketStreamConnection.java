@@ -3,42 +3,53 @@ package io.sentinelsync.gateway.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
+import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.gateway.protocol.Encoding;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 
 /** A sync stream as an RSocket request-stream. Each BSON line consumes one of the client's credits. */
 final class RSocketStreamConnection extends StreamConnection {
-    private record PendingWrite(Iterator<Bytes> lines, ChannelPromise promise) {}
+    /** Each fragment is the body of one frame. */
+    private record EncodedLine(List<Bytes> fragments, boolean isDeflated) {}
+
+    private record PendingWrite(Iterator<EncodedLine> lines, ChannelPromise promise) {}
 
     /** Requests no reply. Its body is the last received position, which is 0 without resumption. */
     private static final RSocketFrame KEEPALIVE_FRAME =
             new RSocketFrame(0, RSocketFrame.KEEPALIVE, 0, Bytes.wrap(new byte[Long.BYTES]));
 
     private final int streamId;
+    private final boolean isCompressionEnabled;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>(2);
     private long credit;
     private int bytesSinceKeepalive;
 
-    RSocketStreamConnection(Channel channel, TransportContext context, AuthenticatedUser user, int streamId) {
+    RSocketStreamConnection(
+            Channel channel,
+            TransportContext context,
+            AuthenticatedUser user,
+            int streamId,
+            boolean isCompressionEnabled) {
         super(channel, context, user);
         this.streamId = streamId;
+        this.isCompressionEnabled = isCompressionEnabled;
         channel.closeFuture().addListener(ignored -> writePendingLines());
     }
 
     @Override
     public String describeTransport() {
-        return "WebSocket, BSON";
+        return isCompressionEnabled ? "WebSocket, BSON, deflate" : "WebSocket, BSON";
     }
 
     void addCredit(int lineCount) {
@@ -50,24 +61,42 @@ final class RSocketStreamConnection extends StreamConnection {
     void writeResponseStart() {}
 
     @Override
-    List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
-        // Lines can wait for credit, while the event loop reuses its buffer for other connections.
-        return lines.stream()
-                .map(line -> line.encode(Encoding.BSON, new BinaryWriter()))
-                .toList();
+    EncodedBatch encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
+        List<EncodedLine> encodedLines = new ArrayList<>(lines.size());
+        int byteCount = 0;
+        for (SyncLine line : lines) {
+            EncodedLine encoded = encodeLine(line, isBulk);
+            encodedLines.add(encoded);
+            byteCount += countBytes(encoded.fragments());
+        }
+        return new EncodedBatch(byteCount, () -> writeLines(encodedLines));
     }
 
-    @Override
-    ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
+    /** Compresses the same lines as gzip over HTTP does, so a confirmation's small frames cost no compression. */
+    private EncodedLine encodeLine(SyncLine line, boolean isBulk) {
+        if (isCompressionEnabled && isBulk && line instanceof DataLine data) {
+            return new EncodedLine(data.getDeflatedFragments(), true);
+        }
+        // Lines can wait for credit, while the event loop reuses its buffer for other connections.
+        Bytes bytes = line.encode(Encoding.BSON, new BinaryWriter());
+        List<Bytes> fragments = new ArrayList<>(1);
+        for (int offset = 0; offset < bytes.length(); offset += RSocketFrame.MAX_BODY_BYTES) {
+            fragments.add(bytes.slice(offset, Math.min(RSocketFrame.MAX_BODY_BYTES, bytes.length() - offset)));
+        }
+        return new EncodedLine(fragments, false);
+    }
+
+    private ChannelFuture writeLines(List<EncodedLine> lines) {
         ChannelPromise promise = channel.newPromise();
-        pendingWrites.add(new PendingWrite(parts.iterator(), promise));
+        pendingWrites.add(new PendingWrite(lines.iterator(), promise));
         writePendingLines();
         return promise;
     }
 
     @Override
     ChannelFuture writeResponseEnd() {
-        return channel.writeAndFlush(createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY));
+        return channel.writeAndFlush(
+                RSocketHandler.createMessage(channel, createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY)));
     }
 
     @Override
@@ -81,17 +110,15 @@ final class RSocketStreamConnection extends StreamConnection {
         while (!pendingWrites.isEmpty() && (credit > 0 || !channel.isActive())) {
             credit--;
             PendingWrite write = pendingWrites.element();
-            Bytes line = write.lines().next();
-            while (line.length() > RSocketFrame.MAX_BODY_BYTES) {
-                writeFragment(
-                        RSocketFrame.FLAG_NEXT | RSocketFrame.FLAG_FOLLOWS,
-                        line.slice(0, RSocketFrame.MAX_BODY_BYTES),
-                        channel.newPromise());
-                line = line.slice(RSocketFrame.MAX_BODY_BYTES, line.length() - RSocketFrame.MAX_BODY_BYTES);
+            EncodedLine line = write.lines().next();
+            int lastIndex = line.fragments().size() - 1;
+            for (int index = 0; index < lastIndex; index++) {
+                writeFragment(line, index, RSocketFrame.FLAG_NEXT | RSocketFrame.FLAG_FOLLOWS, channel.newPromise());
             }
             writeFragment(
-                    RSocketFrame.FLAG_NEXT,
                     line,
+                    lastIndex,
+                    RSocketFrame.FLAG_NEXT,
                     write.lines().hasNext()
                             ? channel.newPromise()
                             : pendingWrites.remove().promise());
@@ -103,16 +130,22 @@ final class RSocketStreamConnection extends StreamConnection {
      * An SDK closes a connection on which no KEEPALIVE frame arrives for 90 s, even while data arrives. Replies to its own
      * frames queue behind all data in the buffers of the channel, the kernel and any proxy, so the data includes them.
      */
-    private void writeFragment(int flags, Bytes data, ChannelPromise promise) {
+    private void writeFragment(EncodedLine line, int index, int flags, ChannelPromise promise) {
+        Bytes data = line.fragments().get(index);
         if (bytesSinceKeepalive + data.length() > RSocketFrame.MAX_BODY_BYTES) {
             bytesSinceKeepalive = 0;
             Futures.ignoreResult(channel.write(RSocketHandler.createMessage(channel, KEEPALIVE_FRAME)));
         }
         bytesSinceKeepalive += data.length();
-        Futures.ignoreResult(channel.write(createPayload(flags, data), promise));
+        RSocketFrame payload = createPayload(flags, data);
+        Futures.ignoreResult(channel.write(
+                line.isDeflated()
+                        ? PerMessageDeflate.createMessage(channel.alloc(), payload)
+                        : RSocketHandler.createMessage(channel, payload),
+                promise));
     }
 
-    private WebSocketFrame createPayload(int flags, Bytes data) {
-        return RSocketHandler.createMessage(channel, new RSocketFrame(streamId, RSocketFrame.PAYLOAD, flags, data));
+    private RSocketFrame createPayload(int flags, Bytes data) {
+        return new RSocketFrame(streamId, RSocketFrame.PAYLOAD, flags, data);
     }
 }

@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
@@ -49,6 +50,12 @@ abstract class StreamConnection implements SessionOutput {
 
     private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
     private static final long MAX_START_DELAY_MILLIS = 10_000;
+
+    /** By default the kernel accepts up to 4 MiB that it cannot send yet. This limit does not count data in flight, so it caps no bandwidth. */
+    private static final long MAX_UNSENT_KERNEL_BYTES = 32 * 1024;
+
+    /** Lines that are ready for the socket. {@code writer} frames and flushes them, after which their buffer is reused. */
+    record EncodedBatch(int byteCount, Supplier<ChannelFuture> writer) {}
 
     private static final class Batch {
         final List<SyncLine> lines = new ArrayList<>(4);
@@ -108,15 +115,20 @@ abstract class StreamConnection implements SessionOutput {
 
     abstract void writeResponseStart();
 
-    /** Returns the bytes of {@code lines}. Runs on a worker if {@code isBulk}; calls never overlap. */
-    abstract List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer);
-
-    /** Frames and flushes the result of {@link #encodeLines}, which has {@code byteCount} bytes. The buffer of that result is reused after the call. */
-    abstract ChannelFuture writeEncoded(List<Bytes> parts, int byteCount);
+    /** Runs on a worker if {@code isBulk}; calls never overlap. */
+    abstract EncodedBatch encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer);
 
     abstract ChannelFuture writeResponseEnd();
 
     abstract ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted);
+
+    static int countBytes(List<Bytes> parts) {
+        int byteCount = 0;
+        for (Bytes part : parts) {
+            byteCount += part.length();
+        }
+        return byteCount;
+    }
 
     /** Opens the session, unless the channel has closed. Throws if the node refuses the connection. */
     final void openSession(Caller caller, StreamRequest request) {
@@ -195,6 +207,16 @@ abstract class StreamConnection implements SessionOutput {
             queuedBatch.isExpedited = true;
         }
         writeScheduler.scheduleWrite(this, true);
+    }
+
+    @Override
+    public final void limitBuffering() {
+        channel.eventLoop().execute(() -> {
+            // Other transports than epoll ignore the option.
+            if (channel.isActive()) {
+                channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+            }
+        });
     }
 
     @Override
@@ -292,7 +314,7 @@ abstract class StreamConnection implements SessionOutput {
                 () -> encodeLines(batch.lines, true, new BinaryWriter()), context.encodingExecutor());
         Futures.onCompletion(
                 encoded,
-                (parts, failure) -> {
+                (result, failure) -> {
                     isEncoding = false;
                     writeBatch(batch, encoded::join);
                     writeScheduler.finishEncoding();
@@ -317,7 +339,7 @@ abstract class StreamConnection implements SessionOutput {
         return batch;
     }
 
-    private void writeBatch(Batch batch, Supplier<List<Bytes>> encoder) {
+    private void writeBatch(Batch batch, Supplier<EncodedBatch> encoder) {
         // The listener captures values instead of the batch, so that a slow reader does not keep its lines in memory.
         int estimatedSize = batch.estimatedSize;
         int largeSize = batch.largeSize;
@@ -326,14 +348,10 @@ abstract class StreamConnection implements SessionOutput {
         pendingLargeBytes += largeSize;
         try {
             ensureStarted();
-            List<Bytes> parts = encoder.get();
-            int byteCount = 0;
-            for (Bytes part : parts) {
-                byteCount += part.length();
-            }
-            context.metrics().recordWrite(batch.lines, byteCount);
+            EncodedBatch encoded = encoder.get();
+            context.metrics().recordWrite(batch.lines, encoded.byteCount());
             boolean isLast = isExpired && batch.lines.contains(new SyncLine.TokenExpiry(0));
-            writeEncoded(parts, byteCount).addListener(write -> {
+            encoded.writer().get().addListener(write -> {
                 releaseBytes(estimatedSize, largeSize);
                 if (!write.isSuccess()) {
                     Futures.ignoreResult(channel.close());

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * socket is not read until the request's token is verified. Runs on the channel's event loop.
  */
 final class UploadLimiter extends ChannelInboundHandlerAdapter {
-    private static final int MAX_ANONYMOUS_BYTES = 48 * 1024;
+    static final int MAX_ANONYMOUS_BYTES = 48 * 1024;
 
     /** The handler that receives the request. */
     interface Receiver {

@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataRoute;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -156,6 +157,10 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
                                                 : 1));
             }
         });
+    }
+
+    public void setPartialCheckpoints(boolean isEnabled) {
+        update((current, changes) -> new RuleSetOptions(isEnabled).writeTo("default", changes));
     }
 
     /** Writes a bump with the requests received since the last one, and returns its checkpoint ID. */

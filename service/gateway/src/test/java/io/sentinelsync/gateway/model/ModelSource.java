@@ -91,15 +91,23 @@ public final class ModelSource {
         return List.copyOf(events.subList(fromIndex, (int) Math.min(events.size(), (long) fromIndex + maxCount)));
     }
 
+    private List<Event> listEarlierEvents(long checkpointId) {
+        return events.stream()
+                .takeWhile(event -> !(event instanceof Bump bump && bump.checkpointId() == checkpointId))
+                .toList();
+    }
+
+    public synchronized long getRevision(long checkpointId) {
+        return listEarlierEvents(checkpointId).stream()
+                .filter(RulesChange.class::isInstance)
+                .count();
+    }
+
     /** Returns the content by "table/id" of the default streams' rows for {@code userId} at a checkpoint. */
     public synchronized Map<String, String> computeExpectedRows(String userId, long checkpointId) {
         Map<String, Write> documents = new HashMap<>();
-        List<Event> earlierEvents = events.stream()
-                .takeWhile(event -> !(event instanceof Bump bump && bump.checkpointId() == checkpointId))
-                .toList();
-        boolean hasAlternateRules =
-                earlierEvents.stream().filter(RulesChange.class::isInstance).count() % 2 == 1;
-        earlierEvents.forEach(event -> {
+        boolean hasAlternateRules = getRevision(checkpointId) % 2 == 1;
+        listEarlierEvents(checkpointId).forEach(event -> {
             if (event instanceof Write write) {
                 documents.put(write.collection() + "/" + write.id(), write);
             }

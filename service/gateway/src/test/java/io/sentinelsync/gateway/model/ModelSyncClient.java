@@ -23,10 +23,12 @@ public final class ModelSyncClient {
         long afterOpId;
     }
 
-    private static final Pattern ORIGIN_MARKER = Pattern.compile("[0-9a-f]+#~(empty|unconfirmed-[0-9a-f]{16})");
+    private static final Pattern ORIGIN_MARKER =
+            Pattern.compile("[0-9a-f]+#~(empty|unconfirmed-[0-9a-f]{16}|rules-[0-9a-f]+)");
 
     private final Map<String, StoredBucket> storedBuckets = new TreeMap<>();
     private final Map<String, Integer> announcedChecksums = new TreeMap<>();
+    private final Map<String, Integer> announcedPriorities = new HashMap<>();
     private boolean hasAnnouncement;
     private long announcedCheckpointId;
     private long checkpointId;
@@ -35,6 +37,7 @@ public final class ModelSyncClient {
     private boolean mayLackWriteCheckpoint = true;
 
     private Map<String, String> rows = Map.of();
+    private Map<String, String> partialRows = Map.of();
     private Set<String> streamPrefixes = Set.of();
     private int operationCount;
 
@@ -50,6 +53,23 @@ public final class ModelSyncClient {
     /** Returns the content by "table/id" at the last completed checkpoint. */
     public Map<String, String> getRows() {
         return rows;
+    }
+
+    /** Returns the content by "table/id" of the buckets of the last partial checkpoint. */
+    public Map<String, String> getPartialRows() {
+        return partialRows;
+    }
+
+    public long getAnnouncedCheckpointId() {
+        return announcedCheckpointId;
+    }
+
+    /** Returns the stream of the announced buckets that have rows. */
+    public StreamId getAnnouncedStreamId() {
+        return StreamId.parse(Iterables.getOnlyElement(announcedChecksums.keySet().stream()
+                .filter(name -> !isOriginMarker(name))
+                .map(name -> name.substring(0, name.indexOf('#')))
+                .collect(Collectors.toSet())));
     }
 
     public StreamId getStreamId() {
@@ -131,6 +151,8 @@ public final class ModelSyncClient {
                 }
             }
             case "checkpoint_complete" -> completeCheckpoint();
+            case "partial_checkpoint_complete" ->
+                completePartialCheckpoint(value.required("priority").intValue());
             default -> assertThat(line.required("token_expires_in").isInt()).isTrue();
         }
         return line.has("checkpoint_complete");
@@ -149,6 +171,8 @@ public final class ModelSyncClient {
         announcedCheckpointId = id;
         buckets.forEach(bucket -> announcedChecksums.put(
                 bucket.required("bucket").asText(), bucket.required("checksum").intValue()));
+        buckets.forEach(bucket -> announcedPriorities.put(
+                bucket.required("bucket").asText(), bucket.required("priority").intValue()));
         storedBuckets.keySet().retainAll(announcedChecksums.keySet());
     }
 
@@ -181,7 +205,20 @@ public final class ModelSyncClient {
     }
 
     private boolean hasUnconfirmedMarker() {
-        return storedBuckets.keySet().stream().anyMatch(name -> isOriginMarker(name) && !name.endsWith("empty"));
+        return storedBuckets.keySet().stream().anyMatch(name -> isOriginMarker(name) && name.contains("#~unconfirmed"));
+    }
+
+    private void completePartialCheckpoint(int priority) {
+        assertThat(priority).as("priority 0 is applied over unconfirmed edits").isPositive();
+        partialRows = new TreeMap<>();
+        announcedChecksums.forEach((name, expectedChecksum) -> {
+            if (announcedPriorities.get(name) <= priority) {
+                StoredBucket bucket = storedBuckets.getOrDefault(name, new StoredBucket());
+                assertThat(bucket.checksum).as("checksum of %s", name).isEqualTo(expectedChecksum);
+                bucket.afterOpId = announcedCheckpointId;
+                partialRows.putAll(bucket.rows);
+            }
+        });
     }
 
     private void completeCheckpoint() {

@@ -35,6 +35,28 @@ class RandomizedSyncTest {
         assertThat(answerCount).isGreaterThan(1_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void keepsPartialCheckpointsCorrectUnderFaults(int shardCount) {
+        int interruptionCount = IntStream.range(0, Integer.getInteger("gateway.seedCount", 150))
+                .parallel()
+                .map(seed -> {
+                    try {
+                        var scenario = new Scenario(seed, shardCount);
+                        scenario.enablePartialCheckpoints();
+                        scenario.runAndCountAnswers();
+                        return scenario.clients.stream()
+                                .mapToInt(syncClient -> syncClient.interruptionCount)
+                                .sum();
+                    } catch (RuntimeException | AssertionError e) {
+                        throw new AssertionError("The scenario failed with seed=" + seed, e);
+                    }
+                })
+                .sum();
+
+        assertThat(interruptionCount).isGreaterThan(100);
+    }
+
     private static final class Scenario {
         private record Edit(SimulatedClient syncClient, long precedingCheckpointId, CompletableFuture<Long> answer) {}
 
@@ -57,6 +79,14 @@ class RandomizedSyncTest {
                 clients.add(new SimulatedClient(simulation, "user" + index % 6));
                 clients.get(index).connectTo(selectRandom(simulation.actors));
             }
+        }
+
+        /** Also adds a download of several pages and slow links, so that newer checkpoints arrive during transfers. */
+        void enablePartialCheckpoints() {
+            simulation.enablePartialCheckpoints();
+            IntStream.range(0, 20)
+                    .forEach(index -> simulation.source.writeDocument("notices", "bulk" + index, "", "text"));
+            clients.forEach(syncClient -> syncClient.lineDelayMillis = random.nextInt(60));
         }
 
         int runAndCountAnswers() {
@@ -88,6 +118,12 @@ class RandomizedSyncTest {
             SimulatedClient syncClient = selectRandom(clients);
             ModelStream stream = selectShard(selectRandom(streams));
             String crew = "crew" + random.nextInt(3);
+            if (simulation.hasEnabledPartialCheckpoints && kind < 3 && random.nextInt(3) == 0) {
+                simulation.cluster.setPartialCheckpoints(random.nextInt(10) > 0);
+                for (int index = 0; index < 3; index++) {
+                    writeDocument("notices", "", random.nextInt() + "x".repeat(PartialCheckpoints.MAX_LINE_BYTES / 2));
+                }
+            }
             switch (kind) {
                 case 0, 1 -> writeDocument("jobs", syncClient.userId, "job " + random.nextInt());
                 case 2, 3 -> writeDocument("shifts", crew, "shift " + random.nextInt());

@@ -55,7 +55,22 @@ class RulesChangeTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void givesEveryCheckpointTheBucketsOfItsRules(long seed) {
+        changeRulesUnderFaults(new Simulation(seed));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void mixesNoRulesInPartialCheckpoints(long seed) {
         var simulation = new Simulation(seed);
+        simulation.enablePartialCheckpoints();
+        for (int index = 0; index < 20; index++) {
+            simulation.source.writeDocument("notices", "bulk-" + index, USERS.get(index % 2), "text");
+        }
+        simulation.publishCheckpoint();
+        changeRulesUnderFaults(simulation);
+    }
+
+    private static void changeRulesUnderFaults(Simulation simulation) {
         Random random = simulation.random;
         ModelStream stream = simulation.firstStream;
         List<SimulatedClient> clients =

@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.model.ModelCluster;
 import io.sentinelsync.gateway.model.ModelSyncClient;
+import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.Encoding;
 import io.sentinelsync.gateway.protocol.RequestParser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
@@ -23,8 +26,10 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a {@link ModelSyncClient} to a rule set actor, and compares its rows with the source's at every checkpoint (I6). */
+/** Connects a {@link ModelSyncClient} to a rule set actor, and compares its rows with the source's at every whole or partial checkpoint (I6, I14). */
 final class SimulatedClient {
+    private record Rules(StreamId streamId, long revision) {}
+
     final ModelSyncClient client = new ModelSyncClient();
     final String userId;
     final List<List<SyncLine>> receivedWrites = new ArrayList<>();
@@ -37,7 +42,21 @@ final class SimulatedClient {
     /** The client reads no more than this many further lines. */
     int remainingLineCount = Integer.MAX_VALUE;
 
+    /** The time that the link needs for each line. */
+    int lineDelayMillis;
+
+    int partialCheckpointCount;
+
+    /** Counts the announcements of a higher checkpoint that directly follow a partial one and its data. */
+    int interruptionCount;
+
     private final Simulation simulation;
+    /** The rules of the last whole or partial checkpoint. */
+    private @Nullable Rules shownRules;
+
+    /** Whether the client stored a marker of its rules when it last had a bucket. */
+    private boolean hadRulesMarker;
+
     private @Nullable Connection connection;
     private boolean isPaused;
 
@@ -48,6 +67,11 @@ final class SimulatedClient {
 
     void connectTo(RuleSetActor actor) {
         disconnect();
+        if (!hadRulesMarker && client.getStoredBucketNames().isEmpty()) {
+            // A documented limit: without a marker, a client that has just deleted its old buckets looks like a new
+            // one.
+            shownRules = null;
+        }
         connection = new Connection(actor);
     }
 
@@ -69,11 +93,33 @@ final class SimulatedClient {
         }
     }
 
+    private Rules getAnnouncedRules() {
+        return new Rules(
+                client.getAnnouncedStreamId(), simulation.source.getRevision(client.getAnnouncedCheckpointId()));
+    }
+
+    /** Only the jobs have priority 1. */
+    private void checkPartialCheckpoint() {
+        long checkpointId = client.getAnnouncedCheckpointId();
+        assertThat(simulation.hasEnabledPartialCheckpoints)
+                .as("the rule set has opted in")
+                .isTrue();
+        assertThat(client.getPartialRows())
+                .as("rows of %s at partial checkpointId=%d (I14)", userId, checkpointId)
+                .isEqualTo(Maps.filterKeys(
+                        simulation.source.computeExpectedRows(userId, checkpointId), key -> key.startsWith("jobs/")));
+        assertThat(shownRules).as("rules of the other rows (I14)").isIn(null, getAnnouncedRules());
+        shownRules = getAnnouncedRules();
+        partialCheckpointCount++;
+    }
+
     private final class Connection implements SessionOutput {
         private static final int MAX_UNREAD_LINES = 3;
 
         final Session session;
         private final Queue<SyncLine> unreadLines = new ArrayDeque<>();
+        private long partialCheckpointId;
+        private boolean isLinkBusy;
 
         Connection(RuleSetActor actor) {
             StreamRequest request = RequestParser.parseStreamRequest(
@@ -130,15 +176,37 @@ final class SimulatedClient {
         }
 
         private void readLine() {
-            if (connection != this || isPaused || unreadLines.isEmpty() || remainingLineCount == 0) {
+            if (connection != this || isPaused || unreadLines.isEmpty() || remainingLineCount == 0 || isLinkBusy) {
                 return;
             }
+            if (lineDelayMillis > 0) {
+                isLinkBusy = true;
+                simulation.scheduleTask(lineDelayMillis, () -> {
+                    isLinkBusy = false;
+                    readLine();
+                });
+            }
             remainingLineCount--;
-            if (client.receiveLine(
-                    Json.decode(unreadLines.remove().encode(Encoding.NDJSON, new BinaryWriter()), JsonNode.class))) {
+            SyncLine line = unreadLines.remove();
+            if (line instanceof CheckpointLine next
+                    && partialCheckpointId != 0
+                    && next.checkpointId() > partialCheckpointId) {
+                interruptionCount++;
+                partialCheckpointId = 0;
+            }
+            if (client.receiveLine(Json.decode(line.encode(Encoding.NDJSON, new BinaryWriter()), JsonNode.class))) {
                 assertThat(client.getRows())
                         .as("rows of %s at checkpointId=%d (I6)", userId, client.getCheckpointId())
                         .isEqualTo(simulation.source.computeExpectedRows(userId, client.getCheckpointId()));
+                partialCheckpointId = 0;
+                shownRules = getAnnouncedRules();
+            } else if (line instanceof SyncLine.PartialComplete partial) {
+                partialCheckpointId = partial.checkpointId();
+                checkPartialCheckpoint();
+            }
+            if (simulation.hasEnabledPartialCheckpoints
+                    && !client.getStoredBucketNames().isEmpty()) {
+                hadRulesMarker = client.getStoredBucketNames().stream().anyMatch(name -> name.contains("#~rules-"));
             }
             if (unreadLines.size() == MAX_UNREAD_LINES - 1) {
                 session.resumeOutput();

@@ -37,6 +37,9 @@ final class Simulation {
     /** The time that a worker takes for a large bucket resolution. */
     long resolutionMillis = 5;
 
+    /** Until this is set, a partial checkpoint fails the test. */
+    boolean hasEnabledPartialCheckpoints;
+
     private final Queue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
     private long nowMillis;
@@ -66,8 +69,8 @@ final class Simulation {
                     cluster,
                     cluster,
                     cluster::readLatest,
-                    (stream, rules) ->
-                            CompletableFuture.completedFuture(stream.compileRules(rules, "app")::resolveBuckets),
+                    (stream, rules) -> CompletableFuture.completedFuture(
+                            BucketResolver.fromRules(stream.compileRules(rules, "app"))),
                     streamId -> new RowDecompressor(streamId, createLaggingMetadata()),
                     task -> scheduleTask(resolutionMillis, task),
                     () -> MILLISECONDS.toNanos(nowMillis),
@@ -88,6 +91,11 @@ final class Simulation {
             actors.add(actor);
         }
         tickActors();
+    }
+
+    void enablePartialCheckpoints() {
+        hasEnabledPartialCheckpoints = true;
+        cluster.setPartialCheckpoints(true);
     }
 
     void scheduleTask(long delayMillis, Runnable action) {

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryWriter;
-import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.gateway.GatewayLimits;
@@ -137,14 +136,11 @@ class WriteSchedulerTest {
         void writeResponseStart() {}
 
         @Override
-        List<Bytes> encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
-            return List.of();
-        }
-
-        @Override
-        ChannelFuture writeEncoded(List<Bytes> parts, int byteCount) {
-            writeOrder.add(index);
-            return channel.newSucceededFuture();
+        EncodedBatch encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer) {
+            return new EncodedBatch(0, () -> {
+                writeOrder.add(index);
+                return channel.newSucceededFuture();
+            });
         }
 
         @Override

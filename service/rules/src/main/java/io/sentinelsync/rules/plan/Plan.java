@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The internal form of a rules file of any dialect. */
 public record Plan(List<BucketSource> sources, List<Definition> definitions, BsonTranscoder transcoder) {
@@ -47,14 +49,16 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
      * the version with the higher operation ID, so such rules need one sequencer for all buckets.
      */
     public Optional<List<BucketSource>> findOrderDependentSources() {
-        for (int index = 0; index < sources.size(); index++) {
-            for (BucketSource earlier : sources.subList(0, index + 1)) {
-                if (dependsOnOrder(earlier, sources.get(index))) {
-                    return Optional.of(List.of(earlier, sources.get(index)));
-                }
-            }
-        }
-        return Optional.empty();
+        return streamOrderDependentSources().findFirst();
+    }
+
+    /** Returns every pair that {@link #findOrderDependentSources} can return. */
+    public Stream<List<BucketSource>> streamOrderDependentSources() {
+        return IntStream.range(0, sources.size())
+                .boxed()
+                .flatMap(index -> sources.subList(0, index + 1).stream()
+                        .filter(earlier -> dependsOnOrder(earlier, sources.get(index)))
+                        .map(earlier -> List.of(earlier, sources.get(index))));
     }
 
     private static boolean dependsOnOrder(BucketSource first, BucketSource second) {

@@ -116,6 +116,9 @@ public final class ServiceControl {
         if (fleet.getViews().stream().anyMatch(other -> other.getSpec().shardCount() > 1)) {
             options.put("shardCount", view.getSpec().shardCount());
         }
+        if (view.getSpec().hasPartialCheckpoints()) {
+            options.put("partialCheckpoints", true);
+        }
         retryCommand(() -> deployments.put(
                 stream,
                 new Deployment(

@@ -71,6 +71,16 @@ public sealed interface Observation {
             long timeMicros)
             implements OfTablet {}
 
+    /**
+     * The tablet validated the buckets through some priority.
+     *
+     * @param ownerKeys of all buckets of the announced checkpoint
+     * @param buckets the validated ones, whose operations the next whole checkpoint lists again
+     */
+    record PartialCheckpointCompleted(
+            int tablet, int stream, long checkpointId, LongList ownerKeys, List<BucketDelta> buckets, long timeMicros)
+            implements OfTablet {}
+
     /** The tablet was online with an unchanged slice for a whole interval. */
     record IdleInterval(int tablet, long startMicros, long endMicros, long transferredBytes) implements OfTablet {}
 

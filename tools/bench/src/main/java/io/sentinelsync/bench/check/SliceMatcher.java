@@ -22,11 +22,16 @@ final class SliceMatcher {
     private @Nullable BucketMatcher mismatchedBucket;
 
     SliceMatcher(MembershipHistory membership, StreamContent view, List<BucketMatcher> buckets) {
+        this(membership, view, buckets, new LongOpenHashSet(buckets.size()));
+        buckets.forEach(bucket -> ownerKeys.add(bucket.getHistory().getOwnerKey()));
+    }
+
+    /** Matches a slice that has the buckets {@code ownerKeys}, of which only {@code buckets} are complete. */
+    SliceMatcher(MembershipHistory membership, StreamContent view, List<BucketMatcher> buckets, LongSet ownerKeys) {
         this.membership = membership;
         this.view = view;
         this.buckets = buckets;
-        this.ownerKeys = new LongOpenHashSet(buckets.size());
-        buckets.forEach(bucket -> ownerKeys.add(bucket.getHistory().getOwnerKey()));
+        this.ownerKeys = ownerKeys;
     }
 
     /** Returns the tablet's state if it equals the slice at some commit index from {@code minimumIndex}. */

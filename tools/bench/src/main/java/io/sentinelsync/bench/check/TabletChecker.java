@@ -4,6 +4,7 @@ import io.sentinelsync.bench.check.Observation.BaselineAdopted;
 import io.sentinelsync.bench.check.Observation.BucketDelta;
 import io.sentinelsync.bench.check.Observation.CheckpointCompleted;
 import io.sentinelsync.bench.check.Observation.IdleInterval;
+import io.sentinelsync.bench.check.Observation.PartialCheckpointCompleted;
 import io.sentinelsync.bench.check.Observation.RequestAnswered;
 import io.sentinelsync.bench.check.Observation.RequestIssued;
 import io.sentinelsync.bench.check.Observation.SessionEnded;
@@ -14,6 +15,7 @@ import io.sentinelsync.bench.fleet.Keys;
 import io.sentinelsync.bench.fleet.StreamContent;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.bench.workload.Metric;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +38,9 @@ final class TabletChecker {
     private @Nullable SliceState state;
     private long checkpointId;
     private long checkpointMicros;
+    /** The last partial checkpoint since the last whole one. No later checkpoint of either kind may precede it. */
+    private @Nullable SliceState partialState;
+
     private boolean hasUnknownState;
 
     TabletChecker(int tablet, Fleet fleet, SourceModel source, CheckListener findings) {
@@ -61,6 +66,14 @@ final class TabletChecker {
                                 fleet.getView(checkpoint.stream()).getName(),
                                 checkpointId);
                 stopChecking(e.getInvariant(), checkpoint.timeMicros(), context + e.getMessage());
+            }
+        } else if (observation instanceof PartialCheckpointCompleted partial) {
+            try {
+                checkPartialCheckpoint(partial);
+            } catch (ViolationException e) {
+                String context = "Partial checkpointId=%d after checkpointId=%d: "
+                        .formatted(partial.checkpointId(), checkpointId);
+                stopChecking(e.getInvariant(), partial.timeMicros(), context + e.getMessage());
             }
         } else if (observation instanceof RequestIssued request) {
             requests.addRequest(request, deliveries.isOnline());
@@ -96,25 +109,60 @@ final class TabletChecker {
         findings.recordViolation(invariant, tablet, timeMicros, message);
     }
 
-    private void checkCheckpoint(CheckpointCompleted checkpoint) throws ViolationException {
-        if (checkpoint.checkpointId() < checkpointId) {
+    /** Returns the content of {@code stream}, unless the tablet must not get that checkpoint from it. */
+    private StreamContent checkOrigin(int stream, long newCheckpointId) throws ViolationException {
+        if (newCheckpointId < checkpointId) {
             throw new ViolationException(Invariant.MONOTONIC_CHECKPOINTS, "The checkpoint ID decreased.");
         }
-        StreamContent view = fleet.getView(checkpoint.stream());
+        StreamContent view = fleet.getView(stream);
         if (!view.getRuleSet()
                 .equals(fleet.getView(fleet.getInitialStream(tablet)).getRuleSet())) {
             throw new ViolationException(Invariant.SLICE_ISOLATION, "The stream belongs to another rule set.");
         }
+        return view;
+    }
+
+    /** The completed buckets and the set of all buckets must be those of one state of the source. */
+    private void checkPartialCheckpoint(PartialCheckpointCompleted partial) throws ViolationException {
+        StreamContent view = checkOrigin(partial.stream(), partial.checkpointId());
+        SliceState shown = getShownState();
+        if (shown != null && shown.view().getIndex() != partial.stream()) {
+            throw new ViolationException(
+                    Invariant.WHOLE_CHECKPOINTS,
+                    "It mixes rows of stream %s with those of stream %s."
+                            .formatted(view.getName(), shown.view().getName()));
+        }
+        var matcher = new SliceMatcher(
+                source.getMembership(tablet),
+                view,
+                createBucketMatchers(partial.buckets(), view),
+                new LongOpenHashSet(partial.ownerKeys()));
+        partialState = matcher.findState(getMinimumCommitIndex()).orElseThrow(matcher::explainMismatch);
+        checkpointId = partial.checkpointId();
+    }
+
+    private @Nullable SliceState getShownState() {
+        return partialState != null ? partialState : state;
+    }
+
+    private long getMinimumCommitIndex() {
+        SliceState shown = getShownState();
+        return shown == null ? 0 : shown.commitIndex();
+    }
+
+    private void checkCheckpoint(CheckpointCompleted checkpoint) throws ViolationException {
+        StreamContent view = checkOrigin(checkpoint.stream(), checkpoint.checkpointId());
         SliceState previous = state;
-        List<BucketMatcher> buckets = createBucketMatchers(checkpoint, view);
+        List<BucketMatcher> buckets = createBucketMatchers(checkpoint.buckets(), view);
         var matcher = new SliceMatcher(source.getMembership(tablet), view, buckets);
-        long minimumIndex = previous == null ? 0 : previous.commitIndex();
+        long minimumIndex = getMinimumCommitIndex();
         SliceState matched = matcher.findState(minimumIndex).orElse(null);
         if (matched == null) {
             checkNoRegression(checkpoint, view, minimumIndex);
             throw matcher.explainMismatch();
         }
         state = matched;
+        partialState = null;
         checkpointId = checkpoint.checkpointId();
         checkpointMicros = checkpoint.timeMicros();
         deliveries.measureCheckpoint(checkpoint, buckets, previous, matched);
@@ -124,7 +172,8 @@ final class TabletChecker {
 
     private void checkNoRegression(CheckpointCompleted checkpoint, StreamContent view, long minimumIndex)
             throws ViolationException {
-        var matcher = new SliceMatcher(source.getMembership(tablet), view, createBucketMatchers(checkpoint, view));
+        var matcher =
+                new SliceMatcher(source.getMembership(tablet), view, createBucketMatchers(checkpoint.buckets(), view));
         Optional<SliceState> olderState = matcher.findState(0);
         boolean isAllReset = checkpoint.buckets().stream().allMatch(BucketDelta::isReset);
         if (isAllReset && olderState.isPresent()) {
@@ -135,10 +184,10 @@ final class TabletChecker {
         }
     }
 
-    private List<BucketMatcher> createBucketMatchers(CheckpointCompleted checkpoint, StreamContent view)
+    private List<BucketMatcher> createBucketMatchers(List<BucketDelta> deltas, StreamContent view)
             throws ViolationException {
-        List<BucketMatcher> buckets = new ArrayList<>(checkpoint.buckets().size());
-        for (BucketDelta delta : checkpoint.buckets()) {
+        List<BucketMatcher> buckets = new ArrayList<>(deltas.size());
+        for (BucketDelta delta : deltas) {
             if (delta.isReset() && !source.getMembership(tablet).wasEverSubscribed(delta.ownerKey())) {
                 throw new ViolationException(
                         Invariant.SLICE_ISOLATION,

@@ -47,6 +47,11 @@ final class WorkloadOptions {
             description = "Replace the shards of every stream.")
     private @Nullable Integer shardCount;
 
+    @Option(
+            names = "--partial-checkpoints",
+            description = "Deploy every stream with priorities and partial checkpoints.")
+    private boolean partialCheckpoints;
+
     WorkloadFile readWorkloadFile() {
         if (file == null) {
             throw new ServiceException(BenchError.INVALID_BENCH_OPTIONS, "The option --workload is required.");
@@ -62,7 +67,8 @@ final class WorkloadOptions {
                         durationSeconds,
                         nodeCount,
                         seed,
-                        shardCount));
+                        shardCount,
+                        partialCheckpoints));
         workloadFile.parseWorkload();
         return workloadFile;
     }

@@ -24,14 +24,27 @@ public final class RuleGenerator {
                 .formatted(view.getName(), view.getSpec().rulesVersion()));
         for (OwnerScope scope : OwnerScope.values()) {
             if (view.includesScope(scope)) {
-                rules.append("  %s:\n    auto_subscribe: true\n    queries:\n"
+                rules.append("  %s:\n    auto_subscribe: true\n"
                         .formatted(BucketName.formatSyncStreamName(view.getIndex(), scope)));
+                if (view.getSpec().hasPartialCheckpoints()) {
+                    rules.append("    priority: %d\n".formatted(getPriority(scope)));
+                }
+                rules.append("    queries:\n");
                 view.getCollections(scope)
                         .forEach(collection ->
                                 rules.append("      - %s\n".formatted(generateQuery(fleet, view, collection))));
             }
         }
         return rules.toString();
+    }
+
+    /** Returns the priority of a scope's buckets in a stream with partial checkpoints. */
+    public static int getPriority(OwnerScope scope) {
+        return switch (scope) {
+            case OWN -> 1;
+            case CREW -> 2;
+            case REGION, GLOBAL, NONE -> 3;
+        };
     }
 
     private static String generateQuery(Fleet fleet, StreamContent view, int collection) {

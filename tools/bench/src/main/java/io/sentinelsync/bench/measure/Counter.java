@@ -7,6 +7,7 @@ public enum Counter implements FormatName {
     TABLETS,
     CONNECTIONS,
     CHECKPOINTS,
+    PARTIAL_CHECKPOINTS,
     ROW_OPERATIONS,
     RECEIVED_BYTES,
     EDITS,

@@ -2,6 +2,7 @@ package io.sentinelsync.bench.tablet;
 
 import com.google.common.collect.Maps;
 import io.sentinelsync.bench.check.Observation.BucketDelta;
+import io.sentinelsync.bench.check.Observation.PartialCheckpointCompleted;
 import io.sentinelsync.bench.check.ViolationException;
 import io.sentinelsync.bench.fleet.BucketName;
 import io.sentinelsync.bench.fleet.Keys;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * checker at each complete checkpoint. Not thread-safe.
  */
 final class BucketPositions {
+    /** A bucket's values in a checkpoint line. */
+    record Announcement(int checksum, int priority) {}
+
     /** One bucket of the latest checkpoint. */
     static final class Bucket {
         private final int stream;
@@ -33,6 +37,7 @@ final class BucketPositions {
         private long afterOpId;
         private int checksum;
         private int expectedChecksum;
+        private int priority;
         private boolean isChecksumKnown = true;
         private boolean isReset = true;
         private LongList documentKeys = LongList.of();
@@ -79,6 +84,15 @@ final class BucketPositions {
             isReset = true;
         }
 
+        private BucketDelta copyDelta() {
+            return new BucketDelta(
+                    ownerKey,
+                    isReset,
+                    new LongArrayList(documentKeys),
+                    new IntArrayList(versions),
+                    new IntArrayList(rowSizes));
+        }
+
         private BucketDelta takeDelta() {
             var delta = new BucketDelta(ownerKey, isReset, documentKeys, versions, rowSizes);
             isReset = false;
@@ -92,14 +106,16 @@ final class BucketPositions {
     /** During a download below the resume floor, the server lists an empty bucket with this suffix to the downloaded one's name. */
     private static final Pattern RESUME_MARKER_SUFFIX = Pattern.compile("~[0-9a-f]+$");
 
-    /** The server lists these empty buckets in a checkpoint without operations, or without a write checkpoint. */
-    private static final Pattern ORIGIN_MARKER = Pattern.compile("[0-9a-f]+#~(empty|unconfirmed-[0-9a-f]{16})");
+    /** The server lists these empty buckets in a checkpoint without operations, without a write checkpoint, or with partial checkpoints. */
+    private static final Pattern ORIGIN_MARKER =
+            Pattern.compile("[0-9a-f]+#~(empty|unconfirmed-[0-9a-f]{16}|rules-[0-9a-f]+)");
 
     private final int streamCount;
     private final Map<String, Bucket> buckets = new LinkedHashMap<>();
     private boolean hasCheckpointLine;
     private long checkpointId;
     private long writeCheckpoint;
+    private int partialPriority;
     private int stream;
 
     BucketPositions(int initialStream, int streamCount) {
@@ -127,10 +143,13 @@ final class BucketPositions {
 
     /** Applies a {@code checkpoint} line, for which {@code removedNames} is null, or a {@code checkpoint_diff}. */
     void startCheckpoint(
-            long lastOpId, long newWriteCheckpoint, Map<String, Integer> checksums, @Nullable List<String> removedNames)
+            long lastOpId,
+            long newWriteCheckpoint,
+            Map<String, Announcement> announcements,
+            @Nullable List<String> removedNames)
             throws ViolationException {
         if (removedNames == null) {
-            buckets.keySet().retainAll(checksums.keySet());
+            buckets.keySet().retainAll(announcements.keySet());
             hasCheckpointLine = true;
         } else {
             checkHasCheckpointLine("checkpoint_diff");
@@ -138,7 +157,7 @@ final class BucketPositions {
         }
         checkpointId = lastOpId;
         writeCheckpoint = newWriteCheckpoint;
-        for (Map.Entry<String, Integer> entry : checksums.entrySet()) {
+        for (Map.Entry<String, Announcement> entry : announcements.entrySet()) {
             Bucket bucket = buckets.get(entry.getKey());
             if (bucket == null && ORIGIN_MARKER.matcher(entry.getKey()).matches()) {
                 bucket = new Bucket(new BucketName(entry.getKey(), stream, 0));
@@ -154,7 +173,8 @@ final class BucketPositions {
                 bucket.markedName = baseName.equals(entry.getKey()) ? null : baseName;
                 buckets.put(entry.getKey(), bucket);
             }
-            bucket.expectedChecksum = entry.getValue();
+            bucket.expectedChecksum = entry.getValue().checksum();
+            bucket.priority = entry.getValue().priority();
         }
         for (Bucket bucket : buckets.values()) {
             if (bucket.isResumeMarker() && !buckets.containsKey(bucket.markedName)) {
@@ -201,23 +221,7 @@ final class BucketPositions {
         List<BucketDelta> deltas = new ArrayList<>(buckets.size());
         for (Map.Entry<String, Bucket> entry : buckets.entrySet()) {
             Bucket bucket = entry.getValue();
-            if (bucket.isResumeMarker()) {
-                throw new ViolationException(
-                        Invariant.WHOLE_CHECKPOINTS,
-                        "checkpointId=%d was completed with the resume marker %s."
-                                .formatted(checkpointId, entry.getKey()));
-            }
-            if (bucket.isChecksumKnown && bucket.checksum != bucket.expectedChecksum) {
-                throw new ViolationException(
-                        Invariant.WHOLE_CHECKPOINTS,
-                        "Bucket %s has checksum=%d through opId=%d, but checkpointId=%d declares checksum=%d."
-                                .formatted(
-                                        entry.getKey(),
-                                        bucket.checksum,
-                                        bucket.afterOpId,
-                                        checkpointId,
-                                        bucket.expectedChecksum));
-            }
+            validateBucket(entry.getKey(), bucket);
             if (bucket.isOriginMarker) {
                 checkOriginMarker(entry.getKey());
                 continue;
@@ -228,18 +232,64 @@ final class BucketPositions {
                         "checkpointId=%d mixes rule versions: %s.".formatted(checkpointId, buckets.keySet()));
             }
             stream = bucket.stream;
-            bucket.checksum = bucket.expectedChecksum;
-            bucket.isChecksumKnown = true;
-            bucket.afterOpId = bucket.afterOpId > 0 ? checkpointId : 0;
+            markValidated(bucket);
             deltas.add(bucket.takeDelta());
         }
         return deltas;
     }
 
+    void setPartialPriority(int priority) {
+        partialPriority = priority;
+    }
+
+    /** Validates the buckets through the priority of {@link #setPartialPriority}. */
+    PartialCheckpointCompleted completePartialCheckpoint(int tablet, long timeMicros) throws ViolationException {
+        checkHasCheckpointLine("partial_checkpoint_complete");
+        LongList ownerKeys = new LongArrayList(buckets.size());
+        List<BucketDelta> deltas = new ArrayList<>();
+        int announcedStream = stream;
+        for (Map.Entry<String, Bucket> entry : buckets.entrySet()) {
+            Bucket bucket = entry.getValue();
+            boolean isCompleted = bucket.priority <= partialPriority;
+            if (isCompleted) {
+                validateBucket(entry.getKey(), bucket);
+                markValidated(bucket);
+            }
+            if (!bucket.isMarker()) {
+                announcedStream = bucket.stream;
+                ownerKeys.add(bucket.ownerKey);
+                if (isCompleted) {
+                    deltas.add(bucket.copyDelta());
+                }
+            }
+        }
+        return new PartialCheckpointCompleted(tablet, announcedStream, checkpointId, ownerKeys, deltas, timeMicros);
+    }
+
+    private void validateBucket(String name, Bucket bucket) throws ViolationException {
+        if (bucket.isResumeMarker()) {
+            throw new ViolationException(
+                    Invariant.WHOLE_CHECKPOINTS,
+                    "checkpointId=%d was completed with the resume marker %s.".formatted(checkpointId, name));
+        }
+        if (bucket.isChecksumKnown && bucket.checksum != bucket.expectedChecksum) {
+            throw new ViolationException(
+                    Invariant.WHOLE_CHECKPOINTS,
+                    "Bucket %s has checksum=%d through opId=%d, but checkpointId=%d declares checksum=%d."
+                            .formatted(name, bucket.checksum, bucket.afterOpId, checkpointId, bucket.expectedChecksum));
+        }
+    }
+
+    private void markValidated(Bucket bucket) {
+        bucket.checksum = bucket.expectedChecksum;
+        bucket.isChecksumKnown = true;
+        bucket.afterOpId = bucket.afterOpId > 0 ? checkpointId : 0;
+    }
+
     private void checkOriginMarker(String name) throws ViolationException {
         boolean isObsolete = name.endsWith("empty")
                 ? buckets.values().stream().anyMatch(bucket -> !bucket.isOriginMarker && bucket.expectedChecksum != 0)
-                : writeCheckpoint != 0;
+                : name.contains("unconfirmed") && writeCheckpoint != 0;
         if (isObsolete) {
             throw new ViolationException(
                     Invariant.WHOLE_CHECKPOINTS,

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.bench.check.ViolationException;
 import io.sentinelsync.bench.fleet.Documents;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
+import io.sentinelsync.bench.tablet.BucketPositions.Announcement;
 import io.sentinelsync.bench.tablet.BucketPositions.Bucket;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.core.Json;
@@ -26,6 +28,7 @@ record LineParser(Fleet fleet, BucketPositions store) {
     private static final JsonFactory JSON = new JsonFactory();
     private static final byte[] VERSION_KEY = "\\\"version\\\":".getBytes(UTF_8);
     private static final int ROWS_PER_VALIDATION = 32;
+    private static final int DEFAULT_PRIORITY = 3;
     /** The SDKs reconnect when a token has at most this many seconds left. */
     private static final int TOKEN_RENEWAL_SECONDS = 30;
 
@@ -33,6 +36,7 @@ record LineParser(Fleet fleet, BucketPositions store) {
     enum Effect {
         NONE,
         COMPLETE_CHECKPOINT,
+        COMPLETE_PARTIAL_CHECKPOINT,
         RECONNECT
     }
 
@@ -63,10 +67,10 @@ record LineParser(Fleet fleet, BucketPositions store) {
                 case "token_expires_in" -> {
                     return parser.getIntValue() <= TOKEN_RENEWAL_SECONDS ? Effect.RECONNECT : Effect.NONE;
                 }
-                case "partial_checkpoint_complete" ->
-                    throw new ViolationException(
-                            Invariant.WHOLE_CHECKPOINTS,
-                            "The server completed part of checkpointId=%d.".formatted(store.getCheckpointId()));
+                case "partial_checkpoint_complete" -> {
+                    parsePartialCheckpoint(parser);
+                    return Effect.COMPLETE_PARTIAL_CHECKPOINT;
+                }
                 default -> {}
             }
             return Effect.NONE;
@@ -78,18 +82,35 @@ record LineParser(Fleet fleet, BucketPositions store) {
         }
     }
 
+    private void parsePartialCheckpoint(JsonParser parser) throws IOException, ViolationException {
+        if (fleet.getViews().stream().noneMatch(view -> view.getSpec().hasPartialCheckpoints())) {
+            throw new ViolationException(
+                    Invariant.WHOLE_CHECKPOINTS,
+                    "The server completed part of checkpointId=%d.".formatted(store.getCheckpointId()));
+        }
+        JsonNode line = Json.MAPPER.readTree(parser);
+        int priority = line.path("priority").asInt();
+        if (priority < 1) {
+            throw new ViolationException(
+                    Invariant.NO_EARLY_ANSWER,
+                    "An SDK would apply a partial checkpoint of priority=%d over unconfirmed edits."
+                            .formatted(priority));
+        }
+        store.setPartialPriority(priority);
+    }
+
     private void parseCheckpoint(JsonParser parser, @Nullable List<String> removedNames)
             throws IOException, ViolationException {
         long lastOpId = 0;
         long writeCheckpoint = 0;
-        Map<String, Integer> checksums = new LinkedHashMap<>();
+        Map<String, Announcement> announcements = new LinkedHashMap<>();
         for (String field = readField(parser); field != null; field = readField(parser)) {
             switch (field) {
                 case "last_op_id" -> lastOpId = Long.parseLong(parser.getText());
                 case "write_checkpoint" -> writeCheckpoint = Long.parseLong(parser.getValueAsString("0"));
                 case "buckets", "updated_buckets" -> {
                     while (parser.nextToken() == JsonToken.START_OBJECT) {
-                        parseChecksum(parser, checksums);
+                        parseAnnouncement(parser, announcements);
                     }
                 }
                 case "removed_buckets" -> {
@@ -100,20 +121,23 @@ record LineParser(Fleet fleet, BucketPositions store) {
                 default -> parser.skipChildren();
             }
         }
-        store.startCheckpoint(lastOpId, writeCheckpoint, checksums, removedNames);
+        store.startCheckpoint(lastOpId, writeCheckpoint, announcements, removedNames);
     }
 
-    private static void parseChecksum(JsonParser parser, Map<String, Integer> checksums) throws IOException {
+    private static void parseAnnouncement(JsonParser parser, Map<String, Announcement> announcements)
+            throws IOException {
         String name = "";
         int checksum = 0;
+        int priority = DEFAULT_PRIORITY;
         for (String field = readField(parser); field != null; field = readField(parser)) {
             switch (field) {
                 case "bucket" -> name = parser.getText();
+                case "priority" -> priority = parser.getIntValue();
                 case "checksum" -> checksum = (int) parser.getLongValue();
                 default -> parser.skipChildren();
             }
         }
-        checksums.put(name, checksum);
+        announcements.put(name, new Announcement(checksum, priority));
     }
 
     private void parseData(JsonParser parser, byte[] line) throws IOException, ViolationException {

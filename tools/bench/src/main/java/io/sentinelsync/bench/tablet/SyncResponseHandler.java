@@ -145,6 +145,7 @@ final class SyncResponseHandler extends SimpleChannelInboundHandler<HttpObject> 
             content.readBytes(line, prefixLength, length).skipBytes(1);
             switch (parser.parseLine(line)) {
                 case COMPLETE_CHECKPOINT -> tablet.completeCheckpoint(lastArrivalMicros);
+                case COMPLETE_PARTIAL_CHECKPOINT -> tablet.completePartialCheckpoint(lastArrivalMicros);
                 case RECONNECT -> tablet.reconnectNow();
                 case NONE -> {}
             }

@@ -264,6 +264,11 @@ public final class Tablet {
         failureCount = 0;
     }
 
+    void completePartialCheckpoint(long arrivalMicros) throws ViolationException {
+        group.addObservation(store.completePartialCheckpoint(index, arrivalMicros));
+        group.getMeasurements().addCount(Counter.PARTIAL_CHECKPOINTS, 1);
+    }
+
     void reportViolation(ViolationException violation) {
         String message = "node=%s: %s".formatted(getNodeId(), violation.getMessage());
         group.addObservation(

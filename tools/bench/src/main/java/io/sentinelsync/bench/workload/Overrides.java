@@ -25,8 +25,9 @@ public record Overrides(
         @Nullable Double durationSeconds,
         @Nullable Integer nodeCount,
         @Nullable Long seed,
-        @Nullable Integer shardCount) {
-    public static final Overrides NONE = new Overrides(false, null, null, null, null, null, null, null, null);
+        @Nullable Integer shardCount,
+        boolean partialCheckpoints) {
+    public static final Overrides NONE = new Overrides(false, null, null, null, null, null, null, null, null, false);
 
     public Overrides {
         checkMinimum("--scale", scaleFactor, 1e-6);
@@ -61,7 +62,8 @@ public record Overrides(
                         formatOption("--duration", durationSeconds),
                         formatOption("--nodes", nodeCount),
                         formatOption("--seed", seed),
-                        formatOption("--shards", shardCount))
+                        formatOption("--shards", shardCount),
+                        Optional.of("--partial-checkpoints").filter(option -> partialCheckpoints))
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -80,6 +82,7 @@ public record Overrides(
                 durationSeconds,
                 nodeCount,
                 seed,
-                shardCount);
+                shardCount,
+                partialCheckpoints);
     }
 }

@@ -9,7 +9,7 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed and scaled workload file. References between entries are list indexes. See docs/workloads.md. */
+/** A parsed and scaled workload file. References between entries are list indexes. See workloads/README.md. */
 public record Workload(
         String name,
         long seed,
@@ -70,7 +70,8 @@ public record Workload(
             OptionalDouble startAtSeconds,
             Map<Integer, Double> keepFractions,
             Set<String> omittedFields,
-            int shardCount) {}
+            int shardCount,
+            boolean hasPartialCheckpoints) {}
 
     /** A network profile. */
     public record Link(

@@ -184,7 +184,8 @@ final class WorkloadParser {
                 keepFractions,
                 Set.copyOf(entry.readList("omit_fields", value -> fieldNames.get(value.asIndexIn(fieldNames)))),
                 Objects.requireNonNullElse(
-                        overrides.shardCount(), entry.readField("shards", WorkloadParser::parseShardCount, 1)));
+                        overrides.shardCount(), entry.readField("shards", WorkloadParser::parseShardCount, 1)),
+                overrides.partialCheckpoints());
     }
 
     private static int parseShardCount(YamlValue value) {

@@ -18,7 +18,9 @@ import io.sentinelsync.bench.fleet.Shard;
 import io.sentinelsync.bench.fleet.WriteTags;
 import io.sentinelsync.bench.workload.Invariant;
 import io.sentinelsync.bench.workload.Metric;
+import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.OwnerScope;
+import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.core.Json;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -53,8 +55,8 @@ final class CheckedTablet implements CheckListener {
     long lastOpId;
     long commitIndex;
 
-    private final Fleet fleet = TestWorkloads.createFleet(TestWorkloads.SMALL);
-    private final Checker checker = new Checker(fleet, new Shard(0, new IndexRange(0, 1)), this);
+    private final Fleet fleet;
+    private final Checker checker;
     private final BucketPositions store = new BucketPositions(0, 2);
     private final WriteTags tags = new WriteTags(0);
     private final Map<String, LoggedOperation> documents = new HashMap<>();
@@ -63,6 +65,12 @@ final class CheckedTablet implements CheckListener {
     private int sentCount;
 
     CheckedTablet() {
+        this(Overrides.NONE);
+    }
+
+    CheckedTablet(Overrides overrides) {
+        fleet = new Fleet(new WorkloadFile("test.yaml", TestWorkloads.SMALL, overrides).parseWorkload());
+        checker = new Checker(fleet, new Shard(0, new IndexRange(0, 1)), this);
         IntStream.range(0, 6).forEach(id -> putDocument("orders", id, id / 3, 0));
         IntStream.range(0, 4).forEach(id -> putDocument("shifts", id, id / 2, 0));
         joinCrew(0);
@@ -139,16 +147,29 @@ final class CheckedTablet implements CheckListener {
 
     /** Sends {@code operations} with matching checksums, as a server whose log has exactly these would. */
     long sendCheckpoint(List<LoggedOperation> operations) {
-        long checkpointId = lastOpId + operations.size() + 1;
-        operations.forEach(operation -> checksums.merge(operation.bucket(), operation.hashCode(), Integer::sum));
-        List<?> entries = Lists.transform(
-                buckets, bucket -> Map.of("bucket", formatName(bucket), "checksum", checksums.getOrDefault(bucket, 0)));
-        sendLine(
-                "checkpoint",
-                Map.of("last_op_id", "" + checkpointId, "write_checkpoint", "" + checkpointId, "buckets", entries));
+        long checkpointId = announceCheckpoint(operations);
         operations.forEach(this::sendOperation);
         sendLine("checkpoint_complete", Map.of());
         lastOpId = checkpointId;
+        return checkpointId;
+    }
+
+    /** Announces a checkpoint whose checksums include {@code operations}. Only the own bucket has priority 1. */
+    long announceCheckpoint(List<LoggedOperation> operations) {
+        long checkpointId = lastOpId + operations.size() + 1;
+        operations.forEach(operation -> checksums.merge(operation.bucket(), operation.hashCode(), Integer::sum));
+        List<?> entries = Lists.transform(
+                buckets,
+                bucket -> Map.of(
+                        "bucket",
+                        formatName(bucket),
+                        "checksum",
+                        checksums.getOrDefault(bucket, 0),
+                        "priority",
+                        bucket.equals(OWN_BUCKET) ? 1 : 3));
+        sendLine(
+                "checkpoint",
+                Map.of("last_op_id", "" + checkpointId, "write_checkpoint", "" + checkpointId, "buckets", entries));
         return checkpointId;
     }
 
@@ -180,7 +201,10 @@ final class CheckedTablet implements CheckListener {
     void sendLine(String type, Object content) {
         try {
             byte[] line = Json.encode(Map.of(type, content)).toArray();
-            if (new LineParser(fleet, store).parseLine(line) == LineParser.Effect.COMPLETE_CHECKPOINT) {
+            LineParser.Effect effect = new LineParser(fleet, store).parseLine(line);
+            if (effect == LineParser.Effect.COMPLETE_PARTIAL_CHECKPOINT) {
+                checker.checkObservation(store.completePartialCheckpoint(0, nowMicros));
+            } else if (effect == LineParser.Effect.COMPLETE_CHECKPOINT) {
                 List<BucketDelta> deltas = store.completeCheckpoint();
                 checker.checkObservation(new Observation.CheckpointCompleted(
                         0,

@@ -38,7 +38,7 @@ class RowValidatorTest {
 
     private void validateRow(String bucketName, Map<String, Object> row) throws IOException, ViolationException {
         var store = new BucketPositions(0, 2);
-        store.startCheckpoint(1, 1, Map.of(bucketName, 0), null);
+        store.startCheckpoint(1, 1, Map.of(bucketName, new BucketPositions.Announcement(0, 3)), null);
         RowValidator.validateRow(
                 fleet, store.getBucket(bucketName), Keys.createDocumentKey(0, 0), Json.MAPPER.valueToTree(row));
     }

@@ -27,7 +27,8 @@ class PeakWorkloadsTest {
 
     @Test
     void reducesHotDocumentsOfTabletsCrewsAndRegions() {
-        WorkloadFile file = readFile("peak.yaml", new Overrides(false, null, null, 0.01, null, null, null, null, null));
+        WorkloadFile file =
+                readFile("peak.yaml", new Overrides(false, null, null, 0.01, null, null, null, null, null, false));
 
         assertThat(file.parseWorkload().collections())
                 .extracting(Workload.CollectionSpec::documentsPerOwner)

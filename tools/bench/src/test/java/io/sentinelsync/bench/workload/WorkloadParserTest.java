@@ -17,7 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadParserTest {
-    private static final Overrides SCALE_DOWN = new Overrides(true, null, null, null, null, null, null, null, null);
+    private static final Overrides SCALE_DOWN =
+            new Overrides(true, null, null, null, null, null, null, null, null, false);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -1,0 +1,112 @@
+package io.sentinelsync.gateway.sync;
+
+import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.storage.BucketSummary;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.OptionalInt;
+import java.util.TreeSet;
+
+/**
+ * Decides where one {@link CheckpointTransfer} completes a part of its checkpoint, and whether a newer checkpoint may interrupt
+ * it. The transfer sends its buckets in the order of their priorities, so buckets before the current one are complete (I14).
+ */
+final class PartialCheckpoints {
+    /**
+     * The size of a data line. An urgent row waits behind the lines in flight, and an SDK allows ten of them over WebSocket. At
+     * 2 Mbit/s, ten lines of this size take at most 1.3 s.
+     */
+    static final int MAX_LINE_BYTES = 32 << 10;
+
+    private final List<BucketCursor> cursors;
+
+    /** The priorities after which a partial checkpoint is allowed. */
+    private final NavigableSet<Integer> boundaries = new TreeSet<>();
+
+    /** The operations that this transfer has sent, minus those that its announcement has added to the client's download. */
+    private long netOperationCount;
+
+    private int completedPriority;
+
+    /** The priority of the last bucket of which operations were sent. */
+    private int progressPriority;
+
+    /** Precedes the announcement of {@code summaries}, which has one element for each of {@code cursors}. */
+    PartialCheckpoints(List<BucketCursor> cursors, List<BucketSummary> summaries, BucketResolver resolver) {
+        this.cursors = cursors;
+        for (int index = 0; index < cursors.size(); index++) {
+            BucketCursor cursor = cursors.get(index);
+            boundaries.add(cursor.getAnnouncedPriority());
+            netOperationCount -= Math.max(0, summaries.get(index).count() - cursor.getAnnouncedCount());
+        }
+        boundaries.pollLast();
+        if (!boundaries.isEmpty() && !resolver.listOrderDependentPrefixes().isEmpty()) {
+            removeBoundariesBetweenRowVersions(resolver.listOrderDependentPrefixes());
+        }
+    }
+
+    /**
+     * A partial checkpoint publishes a row's version from its own buckets, and an SDK revisits the row only at its next operation.
+     * If a bucket of a lower priority already holds another version that takes precedence, the wrong one would therefore stay.
+     */
+    private void removeBoundariesBetweenRowVersions(List<List<String>> prefixPairs) {
+        Map<String, IntSummaryStatistics> prioritiesByPrefix = new HashMap<>();
+        for (BucketCursor cursor : cursors) {
+            prioritiesByPrefix
+                    .computeIfAbsent(
+                            SyncRules.getBucketPrefix(cursor.getBucket().getName()),
+                            prefix -> new IntSummaryStatistics())
+                    .accept(cursor.getAnnouncedPriority());
+        }
+        for (List<String> pair : prefixPairs) {
+            IntSummaryStatistics first = prioritiesByPrefix.get(pair.get(0));
+            IntSummaryStatistics second = prioritiesByPrefix.get(pair.get(1));
+            if (first != null && second != null) {
+                boundaries
+                        .subSet(Math.min(first.getMin(), second.getMin()), Math.max(first.getMax(), second.getMax()))
+                        .clear();
+            }
+        }
+    }
+
+    /** Returns the priority of the partial checkpoint that must precede the data of {@code next}, once for each priority. */
+    OptionalInt takeCompletedPriority(BucketCursor next) {
+        Integer priority = boundaries.lower(next.getAnnouncedPriority());
+        if (priority == null || priority == completedPriority) {
+            return OptionalInt.empty();
+        }
+        completedPriority = priority;
+        return OptionalInt.of(priority);
+    }
+
+    void recordSentOperations(BucketCursor cursor, int operationCount) {
+        netOperationCount += operationCount;
+        progressPriority = cursor.getAnnouncedPriority();
+    }
+
+    /** Returns whether the transfer has sent data of the priority at which it continues with {@code next}. */
+    boolean hasMadeProgress(BucketCursor next) {
+        return progressPriority == next.getAnnouncedPriority();
+    }
+
+    /** Returns whether fewer operations remain than before this transfer's announcement. */
+    boolean hasReducedBacklog() {
+        return netOperationCount > 0;
+    }
+
+    /** Returns whether {@code checkpointId} changes a bucket that a partial checkpoint would publish before {@code next}. */
+    boolean hasUrgentChange(BucketCursor next, long checkpointId) {
+        Integer priority = boundaries.lower(next.getAnnouncedPriority());
+        return priority != null
+                && cursors.stream()
+                        .takeWhile(cursor -> cursor.getAnnouncedPriority() <= priority)
+                        .anyMatch(cursor -> {
+                            BucketSummary summary = cursor.getBucket().findSummary(checkpointId);
+                            // Memory lacks the summary if it has moved past the checkpoint or reloads the bucket.
+                            return summary == null || cursor.differsFromAnnouncement(summary);
+                        });
+    }
+}

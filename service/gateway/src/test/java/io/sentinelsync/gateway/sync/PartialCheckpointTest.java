@@ -1,0 +1,176 @@
+package io.sentinelsync.gateway.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.gateway.protocol.SyncLine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs have priority 1, and notices priority 3. {@link SimulatedClient} checks the rows and the rules of each partial checkpoint. */
+class PartialCheckpointTest {
+    private static final int NOTICE_COUNT = 300;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedClient syncClient = new SimulatedClient(simulation, "ana");
+    private int writeCount;
+
+    @BeforeEach
+    void enablePartialCheckpoints() {
+        simulation.enablePartialCheckpoints();
+        simulation.source.writeDocument("jobs", "first", "ana", "inspect");
+        simulation.publishCheckpoint();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void deliversUrgentRowDuringFirstDownload(int shardCount) {
+        simulation.cluster.replaceStream(shardCount);
+        startSlowDownload();
+        assertThat(syncClient.client.getPartialRows()).containsOnlyKeys("jobs/first");
+
+        simulation.source.writeDocument("jobs", "urgent", "ana", "repair");
+        simulation.publishCheckpoint();
+
+        assertThat(syncClient.client.getPartialRows()).containsOnlyKeys("jobs/first", "jobs/urgent");
+        assertThat(syncClient.client.getCheckpointId()).isZero();
+        simulation.advanceTime(60_000);
+        assertThat(syncClient.client.getRows()).hasSize(NOTICE_COUNT + 2);
+        assertThat(syncClient.client.getOperationCount())
+                .as("no row is sent twice")
+                .isEqualTo(NOTICE_COUNT + 2);
+    }
+
+    @Test
+    void doesNotInterruptForRowsOfTheSamePriority() {
+        startSlowDownload();
+
+        writeNotices(1);
+        simulation.publishCheckpoint();
+
+        assertThat(syncClient.interruptionCount).isZero();
+    }
+
+    @Test
+    void sendsSmallCheckpointWhole() {
+        connectClient();
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+
+        simulation.source.writeDocument("jobs", "urgent", "ana", "repair");
+        writeNotices(1);
+        simulation.publishCheckpoint();
+
+        assertThat(syncClient.client.getRows()).hasSize(3);
+        assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount);
+    }
+
+    @Test
+    void completesWholeCheckpointUnderSteadyUrgentWrites() {
+        startSlowDownload();
+
+        writeUntilWholeCheckpoint(0);
+
+        assertThat(syncClient.interruptionCount)
+                .as("an interruption after progress has no limit")
+                .isGreaterThan(CheckpointProgress.MAX_INTERRUPTIONS_WITHOUT_REDUCTION);
+    }
+
+    @Test
+    void completesWholeCheckpointIfWritesOutpaceTheLink() {
+        startSlowDownload();
+
+        writeUntilWholeCheckpoint(1);
+
+        assertThat(syncClient.interruptionCount).isGreaterThan(1);
+    }
+
+    @Test
+    void sendsNoPartialCheckpointDuringChangeOfStreamWhereverTheConnectionEnds() {
+        writeNotices(7);
+        simulation.publishCheckpoint();
+        connectClient();
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+
+        for (int lineCount = 1; lineCount < 14; lineCount++) {
+            syncClient.disconnect();
+            simulation.cluster.replaceStream(1);
+            syncClient.remainingLineCount = lineCount;
+            connectClient();
+            syncClient.remainingLineCount = Integer.MAX_VALUE;
+            connectClient();
+            assertThat(syncClient.client.getStreamId())
+                    .isEqualTo(simulation.cluster.getRouting().activeStream());
+        }
+        assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount);
+
+        syncClient.disconnect();
+        startSlowDownload();
+        assertThat(syncClient.partialCheckpointCount).as("after the change").isGreaterThan(partialCheckpointCount);
+    }
+
+    @Test
+    void startsWithWholeCheckpointIfTheRulesOfTheClientAreUnknown() {
+        simulation.cluster.setPartialCheckpoints(false);
+        connectClient();
+        syncClient.disconnect();
+        simulation.cluster.setPartialCheckpoints(true);
+
+        startSlowDownload();
+        simulation.advanceTime(60_000);
+
+        assertThat(syncClient.client.getRows()).hasSize(NOTICE_COUNT + 1);
+        assertThat(syncClient.partialCheckpointCount).isZero();
+        assertThat(syncClient.client.getStoredBucketNames())
+                .filteredOn(OriginMarkers::isMarker)
+                .containsExactly("%1$s#~rules-%1$s".formatted(simulation.firstStream.getId()));
+    }
+
+    @Test
+    void removesMarkerAndSendsWholeCheckpointsOnceTurnedOff() {
+        connectClient();
+        simulation.cluster.setPartialCheckpoints(false);
+        syncClient.disconnect();
+        syncClient.receivedWrites.clear();
+
+        startSlowDownload();
+        simulation.advanceTime(60_000);
+
+        assertThat(syncClient.receivedWrites.stream().flatMap(List::stream))
+                .noneMatch(SyncLine.PartialComplete.class::isInstance);
+        assertThat(syncClient.client.getStoredBucketNames()).noneMatch(OriginMarkers::isMarker);
+    }
+
+    private void connectClient() {
+        syncClient.connectTo(simulation.actors.get(0));
+        simulation.deliverMessages();
+        simulation.publishCheckpoint();
+    }
+
+    /** The model's pages have three rows, so the download takes 20 s. */
+    private void startSlowDownload() {
+        writeNotices(NOTICE_COUNT);
+        simulation.publishCheckpoint();
+        syncClient.lineDelayMillis = 200;
+        syncClient.connectTo(simulation.actors.get(0));
+        simulation.deliverMessages();
+    }
+
+    /** Publishes an urgent row and {@code noticeCount} notices in the time that the link needs for one line. */
+    private void writeUntilWholeCheckpoint(int noticeCount) {
+        for (int step = 0; step < 2_000 && syncClient.client.getCheckpointId() == 0; step++) {
+            simulation.source.writeDocument("jobs", "urgent", "ana", "step " + step);
+            writeNotices(noticeCount);
+            simulation.cluster.publishCheckpoint();
+            simulation.advanceTime(syncClient.lineDelayMillis);
+        }
+        assertThat(syncClient.client.getCheckpointId()).as("whole checkpoint").isPositive();
+    }
+
+    private void writeNotices(int count) {
+        IntStream.range(0, count)
+                .forEach(index -> simulation.source.writeDocument("notices", "id" + writeCount++, "", "text"));
+    }
+}
