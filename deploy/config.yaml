@@ -1,5 +1,5 @@
 # One node of three. The values that differ between nodes, and all secrets, come from the environment.
-# docs/configuration.md lists every key.
+# docs/reference/configuration.md lists every key.
 node:
   id: ${NODE_ID}
   data_directory: /var/lib/sentinel-sync

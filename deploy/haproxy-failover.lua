@@ -1,5 +1,5 @@
 -- Decides which nodes get requests, and closes the connections of a failed node, because an SDK needs 30 s or more to
--- notice a silent one by itself. docs/load-balancer.md explains the rules.
+-- notice a silent one by itself. deploy/README.md explains the rules.
 --
 -- HAProxy's own checks cannot do this. Each needs a new connection within a fixed timeout, so all of them fail when a
 -- failed node's clients reconnect and congest the network. They also stop in an old process after a reload.

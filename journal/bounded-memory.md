@@ -7,7 +7,7 @@ All runs used virtual machines of 8 cores and JDK 17. Each figure is one run.
 Twelve catch-ups on one node with a 512 MB heap ended in an OutOfMemoryError, with 387 MB of byte arrays live. Each stream
 could hold 24 MB of Raft segments, 8 MB of feed cache, two feed batches of 8 MB and a source reply of 4,096 events.
 
-These are now shares of node-wide budgets (docs/replication.md). Ratis fixes a segment's size when a log opens, so that
+These are now shares of node-wide budgets (service/replicator/README.md). Ratis fixes a segment's size when a log opens, so that
 share grows with the logarithm of the stream count, down to segments of 512 KB. The same run then had no full collection,
 and its snapshot went from 35 to 67 MB/s. `BoundedMemoryIT` runs out of memory on the old code.
 

@@ -6,7 +6,7 @@
 - **Fix.** A sole voter syncs an entry before it applies it. So its log must reach both the flushed state and the node's copy of the metadata, which is stored
   after every change. Otherwise the node keeps its files and stops with `LOG_FAILED`. A stream needs no such rule: it replays the lost entries from the source, or is rebuilt.
 - **Tests.** `DamagedFilesTest.soleVoterKeepsLogThatEndsBeforeItsState` and `TruncatedMetadataLogTest`.
-- **Cost.** A one-node cluster can refuse a backup that was copied file by file while it ran. [Moving two files away](../docs/cluster.md#the-restart-rule-i9) accepts the loss.
+- **Cost.** A one-node cluster can refuse a backup that was copied file by file while it ran. [Moving two files away](../service/cluster/README.md#the-restart-rule-i9) accepts the loss.
 
 ## What the disk cannot show
 

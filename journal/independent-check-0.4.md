@@ -15,9 +15,9 @@ of the writes, an early answer, a lower checkpoint, a missing final row, a re-sn
 | P5: a visible re-snapshot, with consistent data until it ends | The same | Each of 14 foreign writes of the sentinel caused one re-snapshot and one event for each stream. No run had an expired token |
 | Partitions, pauses and a power loss of all nodes only delay the service | Guarantees | The runs on separate machines |
 | A member can return with an empty disk | Guarantees | Two empty disks in the run with changes in place, and the replacement of a node |
-| No re-snapshot while two of a stream's three members are down for five minutes, or when two machines lose power | [Ingest](../docs/ingest.md) | The runs on separate machines, at about 500 writes/s and not at the peak |
+| No re-snapshot while two of a stream's three members are down for five minutes, or when two machines lose power | [Ingest](../service/ingest/README.md) | The runs on separate machines, at about 500 writes/s and not at the peak |
 | A rolling upgrade from 0.3.0 keeps all promises | The changelog | The upgrade run, and finding 2 |
-| Nodes can have different values of `cluster.failure_timeout` | [Cluster](../docs/cluster.md#failure-detection) | The run with 450 ms, 1 s and 5 s |
+| Nodes can have different values of `cluster.failure_timeout` | [Cluster](../service/cluster/README.md#failure-detection) | The run with 450 ms, 1 s and 5 s |
 | A hot counter, three idle hours, unmodified SDKs, the README's figures | The requirements, the README | Not checked here |
 
 ## Separate machines
@@ -79,7 +79,7 @@ Two more observations were isolated and fixed after the check, so the runs above
 5. Clients lost all rows when a script dropped the sentinel and then, 300 ms apart, two collections of 300 documents. In a repetition, the first drop preceded the end of the re-snapshot by 170 ms.
    The second check passed, because it compared the 300 remaining documents with half of the largest table, and the second drop was then an ordinary deletion. The check now also fails if a replicated
    collection has disappeared since the repair (`DataLossGuardTest`). With that change and drops 250 to 400 ms apart, 7 of 10 runs held the stream. In the other three, the re-snapshot had completed
-   27 to 135 ms before the first drop, which [the manual](../docs/cluster.md#when-the-database-is-emptied) excludes, as it does drops before the sentinel's. In one earlier run, the rows were lost although the
+   27 to 135 ms before the first drop, which [the manual](../service/sentinel/README.md#when-the-database-is-emptied) excludes, as it does drops before the sentinel's. In one earlier run, the rows were lost although the
    drop preceded the completion by 76 ms. It probably fell between the check and the publication, but that run did not record the time of the check.
 
 ## Not covered

@@ -30,7 +30,7 @@ set migrates all the time. Even seeds use `compaction_delay` 1 s, `resume_window
 | P5, I10: visible re-snapshot | Each forced cause shows in status or events, P2 holds meanwhile, and no re-snapshot lacks a cause |
 | I2: no clock | The same checks while clocks jump by +2 h and -5 min |
 | I5 | Each operation is above its bucket's last checkpoint and within the announced one |
-| I9, and the table in docs/cluster.md | The same checks, and recovery, with old, empty, torn and corrupt disks on one node, on two, on a majority and on all; also with one follower lagging, the other forgetting and the leader paused |
+| I9, and the table in service/cluster/README.md | The same checks, and recovery, with old, empty, torn and corrupt disks on one node, on two, on a majority and on all; also with one follower lagging, the other forgetting and the leader paused |
 | Idle streams | No re-snapshot after twice the retention without writes and then a leader crash |
 | Hot counter | At most 300 bumps a second under 108 closed-loop requesters. 75,634 requests took 10,893 bumps, at most about 150 a second, so merging was tested but the cap was not reached |
 | Atomic migration, isolation, rejected documents, transactions | No checkpoint mixes rules versions. The other three follow from the comparison of rows |

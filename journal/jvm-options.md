@@ -47,6 +47,6 @@ The options of the source and the generator also changed between the early and t
   right after a failover was not measured.
 - **Huge pages** saved 5% of CPU, about the noise, for 10% more memory.
 - **Pre-touching** gains most on pauses, half of whose CPU time was in the kernel. It is not a default, because the file also
-  serves short commands and local clusters, and it delays a restart. `docs/configuration.md` recommends it for dedicated machines.
+  serves short commands and local clusters, and it delays a restart. `docs/reference/configuration.md` recommends it for dedicated machines.
 - **`AlwaysActAsServerClassMachine`.** With one core the JVM chose the serial collector. In `overload.yaml` it paused for up to
   1,975 ms and 3,868 connections were opened again; with G1, 673 ms and none.

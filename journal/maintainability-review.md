@@ -31,7 +31,7 @@ instead of `[CODE]`.
 - Every package has a description, and `ArchitectureTest` refuses cycles between subpackages. There were none.
 - Names and about 60 comments used everyday words or metaphors (ledger, survey, trouble, "for good", nodes that know and tell).
   `initialNodes` is now `founders`, like its configuration key.
-- Most event and admin API codes were undocumented, and "stream" had three meanings: see `docs/error-codes.md` and the terms in
+- Most event and admin API codes were undocumented, and "stream" had three meanings: see `docs/reference/error-codes.md` and the terms in
   `docs/architecture.md`.
 - One method was dead. No error code or declared production dependency was.
 

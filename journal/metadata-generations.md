@@ -9,7 +9,7 @@ Their entries argued that no node can detect them. Those arguments ignored the o
 
 ## Decision
 
-The sentinel keeps the highest `rulesGeneration` and `membershipGeneration` that any writer has had. [The manual](../docs/cluster.md#outdated-metadata) has the behavior.
+The sentinel keeps the highest `rulesGeneration` and `membershipGeneration` that any writer has had. [The manual](../service/sentinel/README.md#outdated-metadata) has the behavior.
 The options below were compared by reasoning and by the named tests, not by measurement.
 
 | Question | Chosen | Rejected |

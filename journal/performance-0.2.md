@@ -41,7 +41,7 @@ These were measured on 0.1.0 only. [The journal](full-scale.md) has its runs at 
 
 Twelve virtual machines of 8 cores (AMD EPYC) and 32 GiB, each with one full and two gateway-only nodes, plus seven for a simulator with three voters and
 ten for the generator. JDK 17, default settings, mutual TLS between nodes and none for tablets. The network is tunnelled, with a median round trip of 2 to 3 ms.
-The commands are in [Benchmarking](../docs/benchmarking.md#several-machines), with `--cold-data 0` and `--hot-data 0.1` or `0.5`; all hot documents did not fit the disks.
+The commands are in [Benchmarking](../tools/bench/README.md#several-machines), with `--cold-data 0` and `--hot-data 0.1` or `0.5`; all hot documents did not fit the disks.
 
 Each column is one run on machines of its own, while other such clusters ran on the same provider. **The benchmark accepts none of them**, because the source's write p99 exceeded 20 ms.
 
@@ -76,7 +76,7 @@ a median latency that rose to 280 ms. The readers' limit is an estimated 20,000 
 | Re-snapshots | 0 | 9, after 181 s |
 | Confirmation p50 / p99 / max | 115 ms / 9.4 s / 16.7 s | Most edits were never confirmed |
 | An edit's own write, p50 / p99 | 29 ms / 5.4 s | 215 ms / 537 ms |
-| The source's CPU for the service's connections, per write (target 80 µs) | 145 µs, for two [split](../docs/ingest.md#on-mongodb) readers | 171 µs, with lagging cursors and scans |
+| The source's CPU for the service's connections, per write (target 80 µs) | 145 µs, for two [split](../service/ingest/README.md#on-mongodb) readers | 171 µs, with lagging cursors and scans |
 | Cores of the primary; of each secondary | 4.5; 4.2 and 4.6 | 6.2; 2.1 and 2.4 |
 | The service's cores | 21.8 | 28.4 |
 
@@ -85,7 +85,7 @@ After that, the median of single seconds stayed at or below about 1 s.
 
 The machines are those of [Fleet](#fleet), with the replica set and a relay of 2 cores instead of the simulator. `bench plan` wrote the configuration, from `workloads/peak.yaml`
 with its writers' rates scaled to 14,168/s and `--cold-data 0 --hot-data 0.1`. No JVM option was set, and TCP used CUBIC without slow start after idle. The members had already
-taken several minutes of writes, and the run with spools came first. [Benchmarking](../docs/benchmarking.md#mongodb-and-other-servers) describes the CPU figures, and
+taken several minutes of writes, and the run with spools came first. [Benchmarking](../tools/bench/README.md#mongodb-and-other-servers) describes the CPU figures, and
 [the journal](mongodb-at-peak.md) the bottlenecks.
 
 ## Tenth

@@ -30,7 +30,7 @@ of a core under steady load, so it probably was their limit too.
 |---|---|
 | Longer timeouts or a higher `fall` | Not built. A check's connect timeout cannot exceed its interval, so HAProxy can tolerate a lost packet or a long round trip, but not both |
 | Treating the bytes of a node's streams as signs of life | Not built. Even with `option contstats`, HAProxy's source updates a stream's counters only every 5 s |
-| [Probes from the script](../docs/load-balancer.md#when-a-node-has-failed), on open connections, overlapping, with a limit that grows with the other nodes' delays | Chosen. Its three parts were not measured separately, but `InstallationIT` has a case for the first two, and for the third the pause of all nodes |
+| [Probes from the script](../deploy/README.md#when-a-node-has-failed), on open connections, overlapping, with a limit that grows with the other nodes' delays | Chosen. Its three parts were not measured separately, but `InstallationIT` has a case for the first two, and for the third the pause of all nodes |
 
 With the new script, the same layout had a pause instead of the kill, and no extra servers. The inspected machine dropped up to 41,000 packets a second and its echoes took up to 837 ms. It marked the three paused nodes down
 and no other. Both small runs left more clients than the remaining nodes had file descriptors for, so they gave no latencies.

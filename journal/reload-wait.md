@@ -3,7 +3,7 @@
 **Problem.** A model tester ran `mongorestore --drop` of four collections, and a client fell from 100 rows to 4. Each checkpoint was a real state of the source, because the tool drops the
 sentinel last, and until then its events equal those of an application that reloads a collection. A nightly import does the same to clients, and they then download every row again.
 
-**Decision.** The stream postpones the scan of a dropped collection while its insert events show a load, and skips those events. [Snapshots](../docs/snapshots.md#reloads) has the rules.
+**Decision.** The stream postpones the scan of a dropped collection while its insert events show a load, and skips those events. [Snapshots](../docs/source.md#reloads) has the rules.
 
 ## Options
 

@@ -8,7 +8,7 @@ uncompressed three times.
 
 ## Design
 
-The leader or the scan worker compresses a row with Zstandard, and only a gateway or `verify` decompresses it. [Replication](../docs/replication.md#row-compression)
+The leader or the scan worker compresses a row with Zstandard, and only a gateway or `verify` decompresses it. [Replication](../service/stream/README.md#row-compression)
 has the behaviour. The decisions:
 
 | Question | Choice | Reason |

@@ -58,7 +58,7 @@ read-ahead for cursors that catch up. A second cluster run, at a load average of
 
 ## Not tried
 
-Measure with `SimulatorBenchmark` (docs/simulator.md), also with single-write commands, which have not been measured.
+Measure with `SimulatorBenchmark` (tools/simulator/README.md), also with single-write commands, which have not been measured.
 
 1. Overlap the RocksDB write of one entry with the execution of the next, or execute independent keys in parallel.
 2. Keep two Raft entries in flight. With one, the apply thread idles during each replication round trip.

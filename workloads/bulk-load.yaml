@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: bulk-load
 description: An import, a rewrite in key order and a purge, on top of ordinary traffic.

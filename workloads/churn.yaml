@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: churn
 description: An hour of skewed updates and short sessions, then new tablets. Memory and download size must stay flat.

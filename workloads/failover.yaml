@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: failover
 description: The peak behind the load balancer, with a large global bucket, huge documents and short sessions, while one node after another fails.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md. Run with: --cold-data 0 --hot-data 0.1 --warmup 45 --duration 25
+# Format: tools/bench/workloads.md. Run with: --cold-data 0 --hot-data 0.1 --warmup 45 --duration 25
 schema_version: 1
 name: full-writes-streams
 description: The peak's writes in twelve streams, with 1,600 of 20,000 clients online. It fits one machine of 32 cores.

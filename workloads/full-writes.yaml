@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md. Run with: --tls --cold-data 0 --hot-data 0.5 --warmup 30 --duration 45
+# Format: tools/bench/workloads.md. Run with: --tls --cold-data 0 --hot-data 0.5 --warmup 30 --duration 45
 schema_version: 1
 name: full-writes
 description: The peak's writes in one stream, with 1,600 of 20,000 clients online. It fits one machine of 32 cores.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: global-burst
 description: Bursts of writes to a bucket that every client reads, at seconds 10 and 20, while other clients confirm edits.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: heavy-skew
 description: A moving hotspot of tablets, a few very hot crews, and a bucket that every tablet reads.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: hot-counter
 description: Twelve streams and 5,000 checkpoint requests a second share one sentinel document.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: huge-buckets
 description: From second 30 a bucket that every tablet reads changes; at second 60 two tablets download one of 5 million rows.

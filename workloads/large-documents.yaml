@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: large-documents
 description: Photos of up to 10 MB share streams and tablets with small edits.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: large-stream
 description: One stream of 20 million documents, several times a node's memory, through snapshot, load and re-snapshot.

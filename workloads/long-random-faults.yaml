@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: long-random-faults
 description: Random faults that mostly overlap and often outlast the timeouts of the service.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: mass-reconnection
 description: Half the fleet returns within a minute, with queued edits and a backlog of changes.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: migration-under-faults
 description: Deployment, partial cutover, rollback, full cutover and membership changes while nodes fail.

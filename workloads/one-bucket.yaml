@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: one-bucket
 description: One rule and one bucket per tablet at a twentieth of the peak rates, for comparing servers. Vary the load with --scale.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: peak-node-failures
 description: The peak load while one node after another fails. Tablets have the recommended SDK settings and the shipped load balancer.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: peak-one-rule-set
 description: 400,000 tablets, 30,000 writes/s, 833 edits/s and one rule set with two versions over 2 TB.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: peak-rolling-restart
 description: The peak load while every node restarts in turn. Tablets have the default SDK settings and the shipped load balancer.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: random-faults-shards
 description: Seeded faults of every kind, alone and overlapping, in streams with four shards, one of which migrates to two.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: random-faults
 description: Seeded faults of every kind, alone and overlapping, under a light load.

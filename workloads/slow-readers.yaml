@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: slow-readers
 description: Tablets on a stalling link, and tablets that stop reading, must not delay the others.

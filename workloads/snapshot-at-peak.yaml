@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: snapshot-at-peak
 description: One stream is deployed and another loses its resume token at the peak load.

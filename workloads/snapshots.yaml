@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: snapshots
 description: The peak's twelve streams over 10 GB and a tenth of its writes, through their first snapshots and a re-snapshot of all.

@@ -1,4 +1,4 @@
-# Format: ../docs/workloads.md
+# Format: tools/bench/workloads.md
 schema_version: 1
 name: steady
 description: A moderate, constant load to run with --cluster while an operator adds, removes or restarts nodes.

@@ -1,5 +1,5 @@
 // In the checkpoint mode "requests", the SDK allocates a request ID after each upload. If a reconnect has just ended
-// the sync iteration, that throws, and the SDK waits for its retry delay. See "Draining" in docs/clients.md.
+// the sync iteration, that throws, and the SDK waits for its retry delay. See service/gateway/README.md#draining.
 import type { PowerSyncBackendConnector, PowerSyncDatabase } from "@powersync/node";
 
 /** More than the reads that the SDK makes between the end of an upload and the allocation. */

@@ -1,6 +1,6 @@
 import { createElement } from './dom.js';
 
-/** @typedef {Record<string, any>} ApiObject An object of the admin API; see docs/admin-api.md. */
+/** @typedef {Record<string, any>} ApiObject An object of the admin API; see docs/reference/admin-api.md. */
 /** @typedef {(row: ApiObject) => import('./dom.js').Content} CellReader */
 /** @typedef {Record<string, CellReader | {className: string, readCell: CellReader}>} Columns */
 

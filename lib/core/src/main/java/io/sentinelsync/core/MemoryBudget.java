@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Sizes a node's buffers from its heap. The buffers on the heap together take at most nine tenths of it. The table
- * in docs/configuration.md lists the same shares.
+ * in service/cluster/README.md#buffers lists the same shares.
  */
 public enum MemoryBudget {
     /** Changes, snapshot chunks and entries in flight. Source replies add a third. */

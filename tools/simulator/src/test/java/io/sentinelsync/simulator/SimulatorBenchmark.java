@@ -51,7 +51,7 @@ import org.bson.BsonInt32;
 
 /**
  * Measures a cluster of simulator processes through the official driver and the service's adapter: open-loop updates of
- * 1 KB documents under twelve cursors, one cursor catching up, and scans. docs/simulator.md lists the properties.
+ * 1 KB documents under twelve cursors, one cursor catching up, and scans. tools/simulator/README.md lists the properties.
  */
 final class SimulatorBenchmark {
     private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 30_000);

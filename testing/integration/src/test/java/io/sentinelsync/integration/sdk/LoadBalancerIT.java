@@ -129,7 +129,7 @@ class LoadBalancerIT {
         }
     }
 
-    /** When an SDK release no longer fails here, remove the driver's exception and the paragraph in docs/clients.md. */
+    /** When an SDK release no longer fails here, remove the driver's exception and the paragraph in service/gateway/README.md#draining. */
     @Test
     void confirmsEditWhoseUploadEndsDuringReconnect() throws IOException {
         try (SdkClient syncClient =

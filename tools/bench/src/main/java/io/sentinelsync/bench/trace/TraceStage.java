@@ -2,7 +2,7 @@ package io.sentinelsync.bench.trace;
 
 import io.sentinelsync.bench.workload.FormatName;
 
-/** The consecutive parts of a traced confirmation. docs/benchmarking.md defines them. */
+/** The consecutive parts of a traced confirmation. tools/bench/README.md#traces defines them. */
 public enum TraceStage implements FormatName {
     SUBMIT,
     BUMP_WAIT,

@@ -15,7 +15,7 @@ import java.util.Map;
  * @param roles one entry for each of its processes
  */
 public record Host(String address, String zone, List<Role> roles) {
-    /** What a machine runs. docs/benchmarking.md describes each. */
+    /** What a machine runs. tools/bench/README.md describes each. */
     public enum Role implements FormatName {
         SERVICE,
         GATEWAY,
