@@ -11,10 +11,11 @@ import java.time.Duration;
 public record ScrubSchedule(Duration interval, long maxBytesPerSecond) {
     public static final Duration DEFAULT_INTERVAL = Duration.ofDays(7);
 
+    /** The most documents of one read. */
     static final int CHUNK_DOCUMENT_COUNT = 2000;
 
-    /** A late pass reads at this period, or at twice its usual rate. So it also ends in a collection that keeps growing. */
-    private static final Duration CATCH_UP_PERIOD = Duration.ofMillis(500);
+    /** A late pass reads at this rate, or at twice its usual one. So it also ends in a collection that keeps growing. */
+    private static final long CATCH_UP_DOCUMENTS_PER_SECOND = 4000;
 
     private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofSeconds(30);
     private static final int RETRIES_PER_FAILURE_TIMEOUT = 100;
@@ -25,11 +26,11 @@ public record ScrubSchedule(Duration interval, long maxBytesPerSecond) {
                 + scaleInterval(progress.documentCount() + CHUNK_DOCUMENT_COUNT, progress.estimatedDocumentCount());
     }
 
-    /** Returns the shortest time from the start of a read of {@code chunkBytes} to the next one. */
-    long computeMinPeriodMillis(ScrubProgress progress, long chunkBytes) {
-        long usualMillis = scaleInterval(CHUNK_DOCUMENT_COUNT, progress.estimatedDocumentCount());
+    /** Returns the shortest time from the start of a read of this size to the next one. */
+    long computeMinPeriodMillis(ScrubProgress progress, int documentCount, long chunkBytes) {
+        long usualMillis = scaleInterval(documentCount, progress.estimatedDocumentCount());
         return Math.max(
-                Math.min(CATCH_UP_PERIOD.toMillis(), usualMillis / 2),
+                Math.min(1000L * documentCount / CATCH_UP_DOCUMENTS_PER_SECOND, usualMillis / 2),
                 maxBytesPerSecond == 0 ? 0 : 1000 * chunkBytes / maxBytesPerSecond);
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.control.verify;
 
+import com.google.common.base.Stopwatch;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.EventLog;
@@ -41,6 +42,9 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
+    /** The comment of the reads, which no stream has as its ID. */
+    private static final StreamId READER_ID = new StreamId(5);
+
     /** Every update of the metadata reaches all nodes. A new coordinator repeats the reads of this period at most. */
     private static final long SAVE_PERIOD_MILLIS = 10_000;
 
@@ -71,6 +75,7 @@ final class Scrubber {
 
     private @Nullable Long readFailureMillis;
     private NavigableSet<String> collections = new TreeSet<>();
+    private ScrubReadSize readSize = new ScrubReadSize();
     private long listedAtMillis;
     private ScrubProgress progress = ScrubProgress.startFirstPass(0);
 
@@ -181,19 +186,23 @@ final class Scrubber {
         }
         if (!collection.equals(progress.position().collection())) {
             progress = progress.advanceTo(Position.atStartOf(collection), 0, 0);
+            readSize = new ScrubReadSize();
         }
         Chunk chunk;
+        Stopwatch readTime = Stopwatch.createStarted();
         try {
             chunk = source.readChunk(
-                    streams.get(0).id(),
+                    READER_ID,
                     collection,
                     new KeyRange(progress.position().decodeKey(), DocumentKey.AFTER_ALL),
                     new BsonDocument(),
-                    ScrubSchedule.CHUNK_DOCUMENT_COUNT);
+                    readSize.getDocumentCount());
         } catch (SourceException e) {
+            readSize.recordFailure();
             skipCollectionAfterTimeout(streams, e, nowMillis);
             return;
         }
+        readSize.recordRead(chunk, readTime.elapsed().toMillis());
         readFailureMillis = null;
         documentCounter.increment(chunk.documents().size());
         byteCounter.increment((double) chunk.countBytes());
@@ -205,7 +214,8 @@ final class Scrubber {
                         : progress.position().withKey(remaining.start()),
                 chunk.documents().size(),
                 skippedCount);
-        nextReadMillis = nowMillis + schedule.computeMinPeriodMillis(progress, chunk.countBytes());
+        nextReadMillis = nowMillis
+                + schedule.computeMinPeriodMillis(progress, chunk.documents().size(), chunk.countBytes());
     }
 
     private void listCollections(List<StreamRecord> streams, long nowMillis) {

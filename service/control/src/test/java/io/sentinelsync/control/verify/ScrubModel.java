@@ -78,6 +78,9 @@ final class ScrubModel implements Scrubber.StreamAccess {
     Runnable beforeCall = () -> {};
     int maxChunkDocumentCount = Integer.MAX_VALUE;
 
+    /** A read that would return more documents fails. */
+    int maxTimelyDocumentCount = Integer.MAX_VALUE;
+
     /** The probability that a read of the source or of an index returns the state at {@link #saveOutdatedState}. */
     double outdatedReadProbability;
 
@@ -213,6 +216,9 @@ final class ScrubModel implements Scrubber.StreamAccess {
                 .limit(limit)
                 .map(entry -> new Chunk.ScannedDocument(IndexKeys.decodeDocumentKey(entry.getKey()), entry.getValue()))
                 .toList();
+        if (scanned.size() > maxTimelyDocumentCount) {
+            throw new SourceException(SourceError.SOURCE_TIMEOUT, "No reply.");
+        }
         readDocumentCount += scanned.size();
         Bytes sentinel = encodeSentinel(state.counter());
         if (scanned.size() < limit) {

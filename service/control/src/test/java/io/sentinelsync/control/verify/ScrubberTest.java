@@ -98,17 +98,14 @@ class ScrubberTest {
         assertThat(meters.counter("sentinelsync.scrubber.differences").count()).isEqualTo(2);
     }
 
-    /** The index then has several pages for one chunk, and only the last one differs. */
+    /** The source yields one small chunk for a range in which the index has several pages, until it applies the deletes. */
     @Test
     void comparesEveryIndexPageOfChunk() throws InterruptedException {
         startScrubber(new Random(0), 1);
-        String owner = "x".repeat(900);
-        IntStream.range(1, 1900).forEach(id -> model.writeDocument("jobs", id, owner, 0, true));
+        IntStream.range(1, 2000).forEach(id -> model.writeDocument("jobs", id, "x".repeat(900), 0, true));
         model.publishCheckpoint();
-        runPass();
-        assertThat(model.subscriptionCount).isZero();
+        IntStream.range(1, 2000).forEach(id -> model.writeDocument("jobs", id, null, 0, id < 1999));
 
-        model.writeDocument("jobs", 1899, null, 0, false);
         runPass();
 
         assertThat(model.rescans).containsExactly("1/jobs", "2/jobs");
@@ -248,6 +245,18 @@ class ScrubberTest {
     }
 
     @Test
+    void readsFewerDocumentsIfSourceTimesOut() throws InterruptedException {
+        startScrubber(new Random(0), 300);
+        model.maxTimelyDocumentCount = 20;
+        model.writeDocument("parts", 299, null, 0, false);
+
+        runPass();
+
+        assertThat(model.rescans).containsExactly("1/parts", "2/parts");
+        assertThat(events).isEmpty();
+    }
+
+    @Test
     void endsPassWithinIntervalAfterClockWasSetBack() throws InterruptedException {
         startScrubber(new Random(0), 3);
         nowMillis -= 50 * INTERVAL_MILLIS;
@@ -272,10 +281,10 @@ class ScrubberTest {
         ScrubProgress progress = ScrubProgress.startFirstPass(0).withSchedule(0, 1_000_000_000);
 
         assertThat(SCHEDULE.computeDueMillis(progress)).isEqualTo(1209);
-        assertThat(SCHEDULE.computeMinPeriodMillis(progress, 4_000_000)).isEqualTo(500);
-        assertThat(SCHEDULE.computeMinPeriodMillis(progress.withSchedule(0, 10_000_000_000L), 4_000_000))
+        assertThat(SCHEDULE.computeMinPeriodMillis(progress, 2000, 4_000_000)).isEqualTo(500);
+        assertThat(SCHEDULE.computeMinPeriodMillis(progress.withSchedule(0, 10_000_000_000L), 2000, 4_000_000))
                 .isEqualTo(60);
-        assertThat(new ScrubSchedule(SCHEDULE.interval(), 1_000_000).computeMinPeriodMillis(progress, 4_000_000))
+        assertThat(new ScrubSchedule(SCHEDULE.interval(), 1_000_000).computeMinPeriodMillis(progress, 2000, 4_000_000))
                 .isEqualTo(4000);
     }
 
