@@ -6,4 +6,4 @@
   32 MiB with its next version, which can have 28 MiB, so the weight limits them to under 2 MiB.
 - **Not fixed.** The docs now state the limit. The removals from 100,000 buckets take over 3 MB even in their shortest encoding, so that count needs a larger log entry or
   a lower limit for rows. The first changes a format, and the second rejects documents that are accepted today.
-- **Test.** `DocumentEvaluatorTest.acceptsSmallRowInOneBucketForEachAllowedArrayElement` is expected to fail. Another test there accepts 20,000 buckets.
+- **Test.** `DocumentEvaluatorTest.rejectsSmallRowInOneBucketForEachAllowedArrayElement` shows the limit. Another test there accepts 20,000 buckets.

@@ -18,7 +18,7 @@ since [an insert no longer exempts a delete](bug-further-uses-of-temporary-names
 deleted each entry and then its order, and dropped the queue. With 200 ms of lag, two runs of 25 s had 9 and 6 rescans and a median confirmation of 2.8 and 2.5 s. With the exemption they had
 2 and 1 rescans and 0.26 s. That cost is accepted, because the exemption lost deletes.
 
-**Tests.** `ignoresDeleteInCollectionThatWasLoadedUnderAnotherName` and `ignoresDeleteInDroppedQueueBeforeDeleteInSelectedCollection` of `RenameDetectorTest` are expected to fail.
+**Tests.** `RenameDetectorTest.reportsPossibleDeleteInCollectionThatWasLoadedUnderAnotherName` shows the limit. `ignoresDeleteInDroppedQueueBeforeDeleteInSelectedCollection` is expected to fail.
 
 **After a swap.** Deletes from a renamed collection and then from its replacement have the same effect. A later tester saw 17 to 25 rescans in 30 s, against 2 before the fix for lost deletes.
 `RenameDetectorTest.ignoresDualDeleteAfterCollectionSwap` is expected to fail.

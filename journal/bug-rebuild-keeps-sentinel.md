@@ -7,4 +7,4 @@
 - **Tests.** `SentinelServiceTest.startsEpochAfterRebuildWithExactCopyOfSentinel`, `DocumentDbEngineTest.readsAnotherUuidAfterSentinelCollectionIsRecreated`.
 - **Cost.** A query and a listing for each node, connection and epoch, and the metadata key `sentinel-collection`, which earlier builds ignore.
 - **What remains.** A rebuild that keeps the UUID, or that precedes its record, still stalls. The simulator keeps it if the collections are created in the same order, and nothing here has run against Azure.
-  Such a cursor is as silent as one that skips a long backlog, which must not cause a re-snapshot. `IngestLivenessTest.resnapshotsAfterRebuildThatKeepsSentinel` is expected to fail.
+  Such a cursor is as silent as one that skips a long backlog, which must not cause a re-snapshot. `IngestLivenessTest.stallsAfterRebuildThatKeepsSentinelUntilResnapshotIsRequested` shows the limit.

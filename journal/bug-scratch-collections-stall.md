@@ -15,4 +15,4 @@ returns no events and reports progress, so no number of queries causes a reopen.
 **Cost.** The queries share the threads of the catalog checks, so they can delay answers.
 
 **What remains.** A copy of replicated documents that is dropped before the cursor reads its inserts still causes a scan of the original
-(`RenameDetectorTest.ignoresCopyThatNoLongerExists`, expected to fail). Ignoring it would lose inserts under a temporary name, whose events are the same.
+(`RenameDetectorTest.reportsCopyThatNoLongerExists`). Ignoring it would lose inserts under a temporary name, whose events are the same.

@@ -9,7 +9,7 @@ index is certain to tell them apart, which `verify` and `stream resnapshot` do.
 |---|---|---|---|
 | `audit`, which the cursor excludes, is dropped. `orders` is renamed to `audit`, updated and renamed back | `audit` is dropped; `orders` already had that version | No change | `RenameDetectorTest.cannotReportWriteUnderExcludedName` |
 | `orders` is renamed to `temporary`, gets an insert and is renamed back. A new `temporary` gets no event, or a later one | A document of `orders` is copied to a new `temporary` | No change | `cannotReportInsertUnderTemporaryNameThatAnotherCollectionHasNow` |
-| `orders` is renamed to `export`, gets an insert and is renamed back | A document of `orders` is copied to `export`, which is dropped | A change, so it rescans | `ignoresCopyThatNoLongerExists`, which is expected to fail |
+| `orders` is renamed to `export`, gets an insert and is renamed back | A document of `orders` is copied to `export`, which is dropped | A change, so it rescans | `reportsCopyThatNoLongerExists` |
 
 The first row also covers a cursor that opens while the collection has its temporary name, and a temporary name that is itself replicated.
 

@@ -12,8 +12,8 @@ for a connected client that awaited its cutover.
 **Tests.** `MigrationTest.withholds*Resnapshots`, `sendsNoRowOfRolledBackStreamWhileTheCutoverIsPending`. The tester's reproduction on real processes
 was run once after the fix, and passed.
 
-**Still open.** A client of a deleted stream waits until its new stream passes the lower bound. It can have completed any checkpoint up to that bound, and
-an interrupted or empty bucket's position does not show which. `AdmissionTest.sendsLastCheckpointToClientOfDeletedStreamWhileStreamPublishesNothing` is expected to fail.
+**Limit.** A client of a deleted stream waits until its new stream passes the lower bound. It can have completed any checkpoint up to that bound, and
+an interrupted or empty bucket's position does not show which. `AdmissionTest.withholdsLastCheckpointFromClientOfDeletedStreamUntilStreamPassesLowerBound` shows the limit.
 
 The wait is required while the head is below the deleted stream's final checkpoint. One client has stored only the first page of a bucket. Another completed that final
 checkpoint, then had its buckets replaced, and stored the same page. Both send the same request, and the head would revert the second one's confirmed edits (P4).

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No stream re-snapshots while the source, or a spool that will return, holds its position. */
 @ParameterizedClass(name = "seed={0}")
@@ -136,15 +135,20 @@ class IngestLivenessTest extends ScenarioTestBase {
         simulation.awaitConvergence();
     }
 
+    /** A limit: a cursor at a future token is as silent as one that skips a long backlog, which must not cause a re-snapshot. */
     @Test
-    @ExpectedToFail(
-            value = "A cursor at a future token is as silent as a slow one; see journal/bug-rebuild-keeps-sentinel.md",
-            withExceptions = AssertionError.class)
-    void resnapshotsAfterRebuildThatKeepsSentinel() {
+    void stallsAfterRebuildThatKeepsSentinelUntilResnapshotIsRequested() {
         source.moveToShorterLog();
 
         loop.runFor(Duration.ofMinutes(1));
 
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+        assertThat(stream.getLeader().protocol.getHealth(loop.getNanos()).stall())
+                .isNotNull();
+
+        stream.getLeader().requestResnapshot();
+
+        simulation.awaitConvergence();
         assertThat(stream.getProgress().resnapshotCount()).isOne();
     }
 

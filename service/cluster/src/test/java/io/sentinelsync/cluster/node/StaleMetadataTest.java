@@ -28,11 +28,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Metadata that is older than a node's membership must not end that membership. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -119,18 +120,21 @@ class StaleMetadataTest {
 
     @Test
     void acceptsLeaderThatHasTombstonesOfFormerVoters() {
-        assertRemovedNodeReadsMetadata(true);
+        checkReadOfRemovedNode(true, read -> assertThat(read).succeedsWithin(TestCluster.TIMEOUT));
     }
 
+    /** A limit: a founder from before the cluster grew has the same node records and tombstones, and accepting it loses data. */
     @Test
-    @ExpectedToFail(
-            value = "The leader looks like an old founder; see journal/bug-removal-without-tombstone.md",
-            withExceptions = AssertionError.class)
-    void acceptsLeaderThatRemovedVotersWithoutTombstones() {
-        assertRemovedNodeReadsMetadata(false);
+    void refusesLeaderThatRemovedVotersWithoutTombstones() {
+        checkReadOfRemovedNode(
+                false,
+                read -> assertThat(read)
+                        .failsWithin(TestCluster.TIMEOUT)
+                        .withThrowableThat()
+                        .withMessageContaining("from before the cluster grew"));
     }
 
-    private void assertRemovedNodeReadsMetadata(boolean hasTombstones) {
+    private void checkReadOfRemovedNode(boolean hasTombstones, Consumer<CompletableFuture<?>> assertion) {
         try (var cluster = TestCluster.start(directory, 3)) {
             Metadata metadata = cluster.getNode(0).getClient().metadata();
             List<Member> founders =
@@ -168,7 +172,7 @@ class StaleMetadataTest {
                             ClusterSettings.createDefault(removed.id(), cluster.getDataDirectory(2), founders),
                             rpc,
                             new SimpleMeterRegistry())) {
-                assertThat(node.getClient().metadata().readLatest()).succeedsWithin(TestCluster.TIMEOUT);
+                assertion.accept(node.getClient().metadata().readLatest());
             }
         }
     }

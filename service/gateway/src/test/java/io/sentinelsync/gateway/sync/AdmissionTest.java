@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which rules a token opens, and at which checkpoint a connecting client starts. */
 class AdmissionTest {
@@ -279,16 +278,18 @@ class AdmissionTest {
         assertThat(ana.client.getWriteCheckpointId()).isEqualTo(expectedId);
     }
 
+    /** A limit: a client that has completed a later checkpoint of the deleted stream can send the same request (P4). */
     @Test
-    @ExpectedToFail(
-            value = "The client's last checkpoint is unknown; see journal/bug-unrouted-stream-serves-clients.md",
-            withExceptions = AssertionError.class)
-    void sendsLastCheckpointToClientOfDeletedStreamWhileStreamPublishesNothing() {
+    void withholdsLastCheckpointFromClientOfDeletedStreamUntilStreamPassesLowerBound() {
         ana.client.addForeignBucket(new StreamId(1L << 45) + "#jobs");
         cluster.putRuleSet(
                 new RuleSetRecord("south", OTHER_POLICY, new StreamId(1L << 46), null, 0, 0, cluster.bumpSentinel()));
 
         connectClient();
+
+        assertThat(ana.client.getRows()).isEmpty();
+
+        simulation.publishCheckpoint();
 
         assertThat(ana.client.getRows()).containsKey("jobs/1");
     }

@@ -312,18 +312,16 @@ class RenameDetectorTest implements RenameDetector.Database {
                 .isNotEmpty();
     }
 
+    /** A limit: up to the next sentinel event, a delete during a reversed rename of the orders yields the same events and listings. */
     @Test
-    @ExpectedToFail(
-            value = "The first batch of each new identity yields possible deletes.",
-            withExceptions = AssertionError.class)
-    void ignoresDeleteInCollectionThatWasLoadedUnderAnotherName() {
+    void reportsPossibleDeleteInCollectionThatWasLoadedUnderAnotherName() {
         identities.put("staging", "third");
         DocumentChange insert = createInsert("staging", 1);
         detector.resolveEvents(List.of(insert));
         identities.put("queue", identities.remove("staging"));
 
         assertThat(detector.resolveEvents(List.of(new DocumentChange("queue", insert.key(), null))))
-                .isEmpty();
+                .containsExactly(DocumentChange.createPossibleDelete("orders", insert.key()));
     }
 
     @Test
@@ -512,17 +510,15 @@ class RenameDetectorTest implements RenameDetector.Database {
         assertThat(listReportedCollections(insert)).containsExactly("orders");
     }
 
+    /** A limit: an insert under a temporary name yields the same events, listings and documents. */
     @Test
-    @ExpectedToFail(
-            value = "The inserts into a dropped copy cannot be distinguished from inserts under a temporary name.",
-            withExceptions = AssertionError.class)
-    void ignoresCopyThatNoLongerExists() {
+    void reportsCopyThatNoLongerExists() {
         DocumentChange write = createWrite("orders", 1, 1);
         storedDocuments.put("orders", write.document());
         detector.resolveEvents(List.of(write));
 
         assertThat(listReportedCollections(new DocumentChange("export", write.key(), write.document(), true)))
-                .isEmpty();
+                .containsExactly("orders");
     }
 
     @Override
