@@ -37,6 +37,6 @@ public enum ClusterError implements ErrorCode {
     NODE_REMOVED,
     /** Event: a stream's log is lost. The stream is rebuilt from the source, and its clients download again. */
     STREAM_LOG_LOST,
-    /** A write to the data directory failed, so the node stops. */
+    /** A read or write of the data directory failed, so the node stops. */
     DISK_FAILED
 }

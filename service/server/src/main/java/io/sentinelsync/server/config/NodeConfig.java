@@ -294,7 +294,7 @@ public record NodeConfig(
                 // clients' sockets. The first 16,384 HTTP sync streams move to the thread that serves their rule set,
                 // which saves a hand-off for each checkpoint. Further ones stay spread over all threads.
                 gateway.getOrDefault("thread_count", defaults.threadCount()),
-                // gateway.worker_thread_count (half of `thread_count`, from 1 to 4): The threads that encode
+                // gateway.worker_thread_count (half of the cores, from 1 to 4): The threads that encode
                 // downloads.
                 gateway.getOrDefault("worker_thread_count", defaults.workerThreadCount()),
                 SettingsReader.readGatewayLimits(gateway.getSection("limits"))));
