@@ -1,10 +1,14 @@
 import { renderLatencyChart } from './chart.js';
+import { renderClients } from './clients.js';
 import { createBadge, createElement, getElement, renderChildren } from './dom.js';
 import { renderEvents, renderStatus } from './status.js';
 import { formatDuration, formatTime } from './table.js';
 import { renderUser } from './user.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
+/** A gateway updates its list of clients at this interval. */
+const CLIENTS_INTERVAL_MILLIS = 10000;
+const CLIENTS_PAGE_SIZE = 20;
 const REQUEST_TIMEOUT_MILLIS = 10000;
 /** A frozen node fails no request, so figures also become stale by their age. */
 const MAX_AGE_MILLIS = 5000;
@@ -22,6 +26,15 @@ const HEALTH_LABELS = { healthy: 'healthy', warning: 'warning: needs attention',
  * @property {{status: any, load: any[], events: any[]}} [data]
  * @property {string} [failure] why the last refresh failed
  * @property {string} [userId] the inspected user
+ * @property {ClientQuery} [clientQuery]
+ */
+
+/**
+ * The shown page of stale clients.
+ * @typedef {object} ClientQuery
+ * @property {number} staleForSeconds
+ * @property {string[]} cursors one for each page after the first, up to the shown one
+ * @property {number} [requestedAt]
  */
 
 /** @type {?Session} */
@@ -51,6 +64,7 @@ async function pollStatus(owner) {
       Object.assign(owner, { data: { status, load, events }, updatedAt: Date.now(), failure: undefined });
       owner.adminUrls = new Map(status.nodes.map((/** @type {any} */ node) => [node.id, node.adminUrl ?? owner.adminUrls.get(node.id) ?? '']));
       refreshUser(owner);
+      if (Date.now() - (owner.clientQuery?.requestedAt ?? 0) >= CLIENTS_INTERVAL_MILLIS) refreshClients(owner);
     } catch (error) {
       owner.failure = /** @type {Error} */ (error).message;
     }
@@ -71,6 +85,58 @@ async function refreshUser(owner) {
     diagnosis: [`The user cannot be inspected, because the node ${error.message}.`]
   }));
   if (session === owner && owner.userId === userId) renderUser(userId, inspection);
+}
+
+/** Removes the previous user's result first, because the request can hang. @param {string} userId */
+function inspectUser(userId) {
+  if (!session) return;
+  if (userId !== session.userId) renderChildren('user', [createElement('p', [`Inspecting ${userId}…`], { class: 'note' })]);
+  refreshUser(Object.assign(session, { userId }));
+}
+
+/** @param {Session} owner */
+async function refreshClients(owner) {
+  const query = owner.clientQuery;
+  if (!query) return;
+  query.requestedAt = Date.now();
+  const parameters = new URLSearchParams({ staleForSeconds: String(query.staleForSeconds), limit: String(CLIENTS_PAGE_SIZE) });
+  let page;
+  let cursor = query.cursors.at(-1);
+  // A page is empty if the node has spent its time limit on outdated entries.
+  do {
+    if (cursor) parameters.set('cursor', cursor);
+    page = await fetchResource(owner, `clients?${parameters}`).catch((error) => ({ warning: `The clients cannot be listed, because the node ${error.message}.` }));
+    if (session !== owner || owner.clientQuery !== query) return;
+    cursor = page.nextCursor;
+  } while (cursor && !page.clients.length);
+  renderClients(page, query.staleForSeconds, query.cursors.length);
+}
+
+/** @param {ClientQuery} clientQuery */
+function listClients(clientQuery) {
+  if (!session) return;
+  renderChildren('clients', [createElement('p', ['Loading…'], { class: 'note' })]);
+  refreshClients(Object.assign(session, { clientQuery }));
+}
+
+/** @returns {ClientQuery} */
+function readClientForm() {
+  return { staleForSeconds: Number(getInput('stale-for').value) * Number(getInput('stale-unit').value), cursors: [] };
+}
+
+/** Handles the buttons of rendered content, whose elements are replaced and so have no listeners. @param {DOMStringMap} target */
+function handleClick({ user, stream, cursor }) {
+  if (user !== undefined) {
+    getInput('user-id').value = user;
+    inspectUser(user);
+    getElement('user-section').scrollIntoView();
+  } else if (stream !== undefined) {
+    const row = /** @type {?HTMLElement} */ (document.querySelector(`#streams [data-key="${CSS.escape(stream)}"]`));
+    row?.focus();
+  } else if (cursor !== undefined && session?.clientQuery) {
+    const { staleForSeconds, cursors } = session.clientQuery;
+    listClients({ staleForSeconds, cursors: cursor ? [...cursors, cursor] : cursors.slice(0, -1) });
+  }
 }
 
 /** @param {Session} owner */
@@ -111,7 +177,7 @@ function renderPage() {
 /** @param {string} token */
 function signIn(token) {
   try {
-    session = { headers: new Headers({ Authorization: `Bearer ${token}` }), updatedAt: Date.now(), adminUrls: new Map() };
+    session = { headers: new Headers({ Authorization: `Bearer ${token}` }), updatedAt: Date.now(), adminUrls: new Map(), clientQuery: readClientForm() };
   } catch {
     // A header cannot carry this text, so no request could present it as the token.
     signOut(WRONG_TOKEN_MESSAGE);
@@ -151,8 +217,13 @@ getElement('login').addEventListener('submit', (event) => {
 });
 getElement('user-search').addEventListener('submit', (event) => {
   event.preventDefault();
-  if (session) refreshUser(Object.assign(session, { userId: getInput('user-id').value.trim() }));
+  inspectUser(getInput('user-id').value.trim());
 });
+getElement('clients-search').addEventListener('submit', (event) => {
+  event.preventDefault();
+  listClients(readClientForm());
+});
+getElement('content').addEventListener('click', ({ target }) => target instanceof HTMLButtonElement && handleClick(target.dataset));
 getElement('sign-out').addEventListener('click', () => signOut());
 getElement('all-events').addEventListener('change', renderPage);
 getElement('latency').addEventListener('pointermove', (event) => movePointer(event.clientX));

@@ -18,6 +18,11 @@ export function createBadge(state, label = state) {
   return createElement('span', [label], { class: `state ${state}` });
 }
 
+/** `target` has the `data-` attribute that says what a click shows. @param {string} label @param {Record<string, string>} target */
+export function createLink(label, target) {
+  return createElement('button', [label], { class: 'link', ...target });
+}
+
 /**
  * Makes the element `id` contain `children`. It changes only what differs, so that selected text stays selected.
  * @param {string} id @param {Content[]} children

@@ -1,3 +1,4 @@
+import { renderConditions, sortStreams } from './conditions.js';
 import { createBadge, createElement, renderChildren } from './dom.js';
 import { createTable, defineNameColumn, defineProseColumn, formatBytes, formatDuration, formatNumber, formatTime, NO_VALUE } from './table.js';
 
@@ -10,7 +11,7 @@ const MAX_ROW_COUNT = 20;
 const STREAM_COLUMNS = {
   'Rule set': defineNameColumn((stream) => `${stream.ruleSet} v${stream.version}`),
   State: (stream) => createBadge(stream.state),
-  Lag: (stream) => formatNumber(stream.lagMillis, ' ms'),
+  Lag: (stream) => (stream.lagMillis >= 10000 ? formatDuration(stream.lagMillis / 1000) : formatNumber(stream.lagMillis, ' ms')),
   Stream: (stream) => stream.id,
   Leader: defineNameColumn(describeLeaders),
   Users: (stream) => `${stream.percent}%`,
@@ -59,6 +60,7 @@ const REJECTION_COLUMNS = {
 const EVENT_COLUMNS = {
   Time: (event) => formatTime(event.time),
   Node: defineNameColumn((event) => event.nodeId),
+  'Rule set': defineNameColumn((event) => event.ruleSet ?? ''),
   Stream: (event) => event.streamId ?? '',
   Event: defineProseColumn((event) => createElement('span', [createElement('b', [event.code]), ` ${event.message}`]))
 };
@@ -86,17 +88,12 @@ function describeLeaders({ leader, shards, slowestShard }) {
   return `${leaders.join(', ')} (slowest: shard ${slowestShard})`;
 }
 
-/** @param {ApiObject} condition */
-function createConditionItem({ severity, code, node, stream, message }) {
-  return createElement('li', [createBadge(severity), createElement('b', [code]), ` ${message}`], { 'data-key': `${code} ${node} ${stream}` });
-}
-
 /**
  * @param {{node: string, streams: ApiObject[], nodes: ApiObject[], spools: ApiObject[], storage: {nodes: ApiObject[]}, load: ?ApiObject, conditions: ApiObject[]}} status
  * @param {boolean} isStale whether the node that sent `status` has stopped answering
  */
 export function renderStatus({ node: servingNode, streams, nodes, spools, storage, load, conditions }, isStale) {
-  renderChildren('conditions', conditions.map(createConditionItem));
+  renderConditions(conditions, streams);
   const figures = {
     Clients: formatNumber(nodes.reduce((sum, node) => sum + (node.gateway?.connectionCount ?? 0), 0)),
     Confirmations: formatNumber(load?.confirmationsPerSecond, '/s'),
@@ -109,7 +106,10 @@ export function renderStatus({ node: servingNode, streams, nodes, spools, storag
     'figures',
     Object.entries(figures).map(([name, value]) => createElement('div', [createElement('dt', [name]), createElement('dd', [value])]))
   );
-  renderChildren('streams', createTable(STREAM_COLUMNS, streams, (stream) => stream.id));
+  const streamTable = createTable(STREAM_COLUMNS, sortStreams(streams, conditions), (stream) => stream.id);
+  // The link of a condition focuses its stream's row.
+  streamTable[0]?.querySelectorAll('tbody tr').forEach((row) => row.setAttribute('tabindex', '-1'));
+  renderChildren('streams', streamTable);
   const nodeRows = nodes.map((node) => ({
     ...storage.nodes.find(({ id }) => id === node.id),
     ...node,

@@ -1,3 +1,4 @@
+import { CLIENT_COLUMNS } from './clients.js';
 import { createBadge, createElement, renderChildren } from './dom.js';
 import { createTable, defineNameColumn, defineProseColumn, formatDuration, formatNumber, formatTime } from './table.js';
 
@@ -56,8 +57,8 @@ function createList(title, columns, rows) {
   return rows.length ? [createElement('div', [createElement('h3', [title]), ...table], { 'data-key': title })] : [];
 }
 
-/** @param {string} userId @param {{nodes: ApiObject[], diagnosis: string[]}} inspection */
-export function renderUser(userId, { nodes, diagnosis }) {
+/** @param {string} userId @param {{nodes: ApiObject[], clients?: ApiObject[], diagnosis: string[]}} inspection */
+export function renderUser(userId, { nodes, clients = [], diagnosis }) {
   /** Returns the list `field` of all nodes, newest first. @param {string} field @returns {ApiObject[]} */
   const collectRows = (field) =>
     nodes
@@ -66,6 +67,7 @@ export function renderUser(userId, { nodes, diagnosis }) {
   renderChildren('user', [
     createElement('h3', [`Diagnosis for ${userId}`]),
     createElement('ul', diagnosis.map((sentence) => createElement('li', [sentence]))),
+    ...createList('Devices', CLIENT_COLUMNS, clients),
     ...createList('Refusals', REFUSAL_COLUMNS, collectRows('refusals')),
     ...createList('Pending checkpoint requests', REQUEST_COLUMNS, collectRows('pendingRequests')),
     ...createList('Connections', CONNECTION_COLUMNS, [...collectRows('connections'), ...collectRows('closedConnections')])

@@ -16,6 +16,7 @@ import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.admin.AdminMessages.SourceMove;
 import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.control.clients.ClientPage;
 import io.sentinelsync.control.migration.DeploymentPlan;
 import io.sentinelsync.control.migration.MigrationCommand;
 import io.sentinelsync.control.migration.RuleSets.CommandResult;
@@ -173,6 +174,19 @@ public class AdminClient {
     /** Returns a {@code StatusCollector.UserStatus}. */
     public <T> T inspectUser(String userId, Class<T> type) {
         return sendRequest("GET", "/admin/clients?user=" + URLEncoder.encode(userId, UTF_8), null, type);
+    }
+
+    /** Returns the first page if {@code cursor} is null. */
+    public ClientPage listStaleClients(Duration staleFor, int limit, @Nullable String cursor) {
+        return sendRequest(
+                "GET",
+                "/admin/clients?staleForSeconds=%d&limit=%d%s"
+                        .formatted(
+                                staleFor.toSeconds(),
+                                limit,
+                                cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8)),
+                null,
+                ClientPage.class);
     }
 
     /** Fails with NOT_FOUND on a node of a release before 0.3.0. */

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "client", description = "Diagnoses clients.")
+@Command(name = "client", description = "Diagnoses clients.", subcommands = ClientListCommand.class)
 final class ClientCommand {
 
     @Command(
@@ -34,6 +34,9 @@ final class ClientCommand {
         }
         UserStatus status = admin.createClient().inspectUser(userId, UserStatus.class);
         status.nodes().forEach(ClientCommand::printNode);
+        if (!status.clients().isEmpty()) {
+            System.out.print(ClientListCommand.formatTable(status.clients()));
+        }
         status.diagnosis().forEach(line -> printLine("%s", line));
     }
 

@@ -9,6 +9,8 @@ import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.control.CheckpointRetainer;
+import io.sentinelsync.control.clients.ClientDirectory;
+import io.sentinelsync.control.clients.ClientQueries;
 import io.sentinelsync.control.migration.EmptySourceCheck;
 import io.sentinelsync.control.migration.MigrationController;
 import io.sentinelsync.control.migration.RuleSets;
@@ -190,6 +192,15 @@ public final class ServiceNode implements AutoCloseable {
         GatewayService gateway = config.gateway() == null
                 ? null
                 : addService(GatewayService.start(cluster, meters, trace, feeds, buckets, sentinel, config.gateway()));
+        if (gateway != null) {
+            addService(new ClientDirectory(
+                    cluster,
+                    meters,
+                    gateway::observeClients,
+                    rocks,
+                    member.getDiskBudget(),
+                    config.cluster().dataDirectory().resolve("clients")));
+        }
         var userSampler = new UserSampler(cluster);
         userSampler.registerGateway(gateway);
         NodeReporter reporter =
@@ -202,7 +213,7 @@ public final class ServiceNode implements AutoCloseable {
                 NodeTombstone.findStopReason(metadataView, cluster.nodeId()).ifPresent(onFatalError)));
 
         addService(new HealthMonitor(cluster, events, meters, status));
-        routes.addStatusRoutes(metadata, status, sentinel);
+        routes.addStatusRoutes(metadata, status, new ClientQueries(cluster), sentinel);
         routes.addRuleSetRoutes(
                 new RuleSets(
                         metadata,

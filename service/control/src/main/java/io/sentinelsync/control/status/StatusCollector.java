@@ -1,5 +1,7 @@
 package io.sentinelsync.control.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.ClusterClient;
@@ -11,6 +13,8 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.clients.ClientPage.ListedClient;
+import io.sentinelsync.control.clients.ClientQueries;
 import io.sentinelsync.control.migration.RuleSetState;
 import io.sentinelsync.control.status.ClusterStatus.Load;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
@@ -47,8 +51,13 @@ import org.jspecify.annotations.Nullable;
 public final class StatusCollector {
     static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
-    /** The body of {@code GET /admin/clients}. */
-    public record UserStatus(List<UserInspection> nodes, List<String> diagnosis) {}
+    /** The body of {@code GET /admin/clients?user=ID}. */
+    public record UserStatus(List<UserInspection> nodes, List<ListedClient> clients, List<String> diagnosis) {
+        public UserStatus {
+            // Releases before 0.6.0 omit the field.
+            clients = requireNonNullElse(clients, List.of());
+        }
+    }
 
     private final ClusterClient cluster;
     private final StorageAdmin storage;
@@ -126,7 +135,9 @@ public final class StatusCollector {
         List<UserInspection> inspections = reports.join().values().stream()
                 .map(inspection -> UserDiagnosis.markStaleConnections(inspection, status))
                 .toList();
-        return new UserStatus(inspections, UserDiagnosis.explainUser(inspections, status));
+        List<ListedClient> clients =
+                UserDiagnosis.applyConnectionStates(new ClientQueries(cluster).listUserClients(userId), inspections);
+        return new UserStatus(inspections, clients, UserDiagnosis.explainUser(inspections, clients, status));
     }
 
     void refreshLoadArchive() {

@@ -1,10 +1,15 @@
 package io.sentinelsync.control.status;
 
+import static io.sentinelsync.gateway.ClientObservation.CURRENT;
+
+import io.sentinelsync.control.clients.ClientPage.ListedClient;
+import io.sentinelsync.control.clients.ConnectionStates;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.control.status.Condition.Code;
 import io.sentinelsync.control.status.Condition.Severity;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.UserInspection.ClosedConnection;
 import io.sentinelsync.gateway.UserInspection.Connection;
@@ -25,8 +30,6 @@ final class UserDiagnosis {
     /** While the user has a connection, an older refusal is history and not a cause. */
     private static final Duration RECENT_REFUSAL_AGE = Duration.ofMinutes(1);
 
-    private static final String CURRENT = "current";
-
     /** The conditions of a stream that keep its clients from receiving the source's changes. */
     private static final Set<Code> BLOCKING_CODES = Set.of(
             Code.STREAM_WITHOUT_LEADER,
@@ -45,12 +48,27 @@ final class UserDiagnosis {
                 .collect(Collectors.toSet());
         return node.withConnections(node.connections().stream()
                 .map(connection -> connection.state().equals(CURRENT) && blockedStreams.contains(connection.stream())
-                        ? connection.withState("waiting_for_stream")
+                        ? connection.withState(ClientObservation.WAITING_FOR_STREAM)
                         : connection)
                 .toList());
     }
 
-    static List<String> explainUser(List<UserInspection> nodes, ClusterStatus status) {
+    /** The list of clients is some seconds old and tolerates a short delay, so the inspection decides which client is current. */
+    static List<ListedClient> applyConnectionStates(List<ListedClient> clients, List<UserInspection> nodes) {
+        return clients.stream()
+                .map(client -> {
+                    String state = nodes.stream()
+                            .flatMap(node -> node.connections().stream())
+                            .filter(connection -> connection.clientId().equals(client.clientId()))
+                            .map(Connection::state)
+                            .min(Comparator.comparing(CURRENT::equals))
+                            .orElse(ClientObservation.OFFLINE);
+                    return state.equals(client.state()) ? client : client.withState(state);
+                })
+                .toList();
+    }
+
+    static List<String> explainUser(List<UserInspection> nodes, List<ListedClient> clients, ClusterStatus status) {
         List<Connection> connections =
                 nodes.stream().flatMap(node -> node.connections().stream()).toList();
         Optional<ClosedConnection> lastClosed = nodes.stream()
@@ -81,8 +99,15 @@ final class UserDiagnosis {
         if (connections.isEmpty()) {
             findings.add("The user has no connection to a reachable node."
                     + lastClosed
+                            // A gateway that has restarted has lost its history, but not its list of clients.
+                            .filter(closed -> clients.stream()
+                                    .noneMatch(client -> client.lastContactAt().isAfter(closed.time())))
                             .map(closed -> " The last one ended at %s. %s"
                                     .formatted(truncateTime(closed.time()), closed.cause()))
+                            .or(() -> clients.stream()
+                                    .findFirst()
+                                    .map(client -> " The last contact was at %s."
+                                            .formatted(truncateTime(client.lastContactAt()))))
                             .orElse(
                                     findings.isEmpty()
                                             ? " No node remembers a request of this user. Check the user ID, and the client's network and endpoint."
@@ -145,7 +170,11 @@ final class UserDiagnosis {
     private static List<String> explainConnection(Connection connection) {
         List<String> findings = new ArrayList<>();
         if (!connection.state().equals(CURRENT)) {
-            findings.add("A connection is behind: %s.".formatted(connection.state()));
+            findings.add("A connection %s behind: %s. %s"
+                    .formatted(
+                            connection.state().equals(ClientObservation.POSSIBLY_IN_TRANSIT) ? "can be" : "is",
+                            connection.state(),
+                            ConnectionStates.explainState(connection.state())));
         }
         Stream.ofNullable(connection.request())
                 .map(UserInspection.Request::unknownSubscriptions)

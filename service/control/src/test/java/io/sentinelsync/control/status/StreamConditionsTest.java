@@ -55,6 +55,7 @@ class StreamConditionsTest {
     private static List<String> explainUnknownUser(List<StreamView> streams) {
         return UserDiagnosis.explainUser(
                 List.of(),
+                List.of(),
                 new ClusterStatus(
                         Instant.EPOCH,
                         NODE_ID,

@@ -1,6 +1,9 @@
 package io.sentinelsync.server.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.Resources;
+import com.google.common.primitives.Ints;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.admin.AdminMessages.Outcome;
 import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
@@ -15,6 +18,7 @@ import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.node.Membership;
 import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.clients.ClientQueries;
 import io.sentinelsync.control.migration.MigrationCommand;
 import io.sentinelsync.control.migration.RuleSetState;
 import io.sentinelsync.control.migration.RuleSets;
@@ -58,7 +62,7 @@ public final class AdminRoutes {
         // GET /: The dashboard.
         addDashboardFile("", "index.html", "text/html");
         addDashboardFile("dashboard.css", "dashboard.css", "text/css");
-        List.of("dashboard.js", "chart.js", "dom.js", "status.js", "table.js", "user.js")
+        List.of("dashboard.js", "chart.js", "clients.js", "conditions.js", "dom.js", "status.js", "table.js", "user.js")
                 .forEach(name -> addDashboardFile(name, name, "text/javascript"));
     }
 
@@ -76,7 +80,8 @@ public final class AdminRoutes {
         router.addPublicRoute("GET /probes/startup", request -> Map.of("started", true));
     }
 
-    public void addStatusRoutes(Metadata metadata, StatusCollector status, SentinelService sentinel) {
+    public void addStatusRoutes(
+            Metadata metadata, StatusCollector status, ClientQueries clients, SentinelService sentinel) {
         // GET /admin/status (`status --json`): The status. It works without a quorum; a starting node answers after 10
         // s without one.
         router.addRoute("GET /admin/status", request -> status.collectStatus(sentinel.getWriter()));
@@ -86,7 +91,32 @@ public final class AdminRoutes {
         // GET /admin/events (`status --events N`): The last 500 events, oldest first. They survive restarts.
         router.addRoute("GET /admin/events", request -> metadata.getView().list(ClusterEvent.TABLE));
         // GET /admin/clients?user=ID (`client inspect`): A user's connections, history and diagnosis.
-        router.addRoute("GET /admin/clients", request -> status.inspectUser(request.getParameter("user")));
+        // GET /admin/clients?staleForSeconds=N&limit=N&cursor=TEXT (`client list`): A page of stale clients.
+        router.addRoute("GET /admin/clients", request -> {
+            Map<String, String> parameters = request.parameters();
+            checkArgument(
+                    parameters.containsKey("user") != parameters.containsKey("staleForSeconds"),
+                    "Exactly one of the parameters user and staleForSeconds is required.");
+            return parameters.containsKey("user")
+                    ? status.inspectUser(request.getParameter("user"))
+                    : clients.listStaleClients(
+                            parseInteger(request, "staleForSeconds", 0, Integer.MAX_VALUE),
+                            parameters.containsKey("limit")
+                                    ? parseInteger(request, "limit", 1, ClientQueries.MAX_PAGE_SIZE)
+                                    : ClientQueries.DEFAULT_PAGE_SIZE,
+                            parameters.get("cursor"));
+        });
+    }
+
+    private static int parseInteger(AdminRequest request, String name, int minimum, int maximum) {
+        Integer value = Ints.tryParse(request.getParameter(name));
+        checkArgument(
+                value != null && value >= minimum && value <= maximum,
+                "The parameter %s must be an integer from %s to %s.",
+                name,
+                minimum,
+                maximum);
+        return value;
     }
 
     public void addRuleSetRoutes(RuleSets ruleSets, StatusCollector status, SentinelService sentinel) {
