@@ -47,8 +47,12 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <integration.forkCount>1</integration.forkCount>
+    <!-- Skips all tests except those of testing/integration and testing/simulation. -->
+    <skipModuleTests>false</skipModuleTests>
+    <skipTests>${skipModuleTests}</skipTests>
+    <test.jvmOptions></test.jvmOptions>
     <!-- For the tests' JVMs; bin/jvm.options has the reason. -->
-    <argLine>-Djdk.util.jar.version=21</argLine>
+    <argLine>-Djdk.util.jar.version=21 ${test.jvmOptions}</argLine>
   </properties>
 
   <dependencyManagement>
@@ -288,6 +292,25 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- Changes no file of an earlier build, so that several Maven processes can run its tests at once. -->
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration><skip>true</skip></configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- Error Prone on all code, NullAway on production code. -->
       <id>lint</id>

@@ -8,6 +8,11 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>sentinel-sync-integration</artifactId>
+  <properties>
+    <skipTests>false</skipTests>
+    <!-- Starts the longest classes, InstallationIT and those of the package bench, before most others. -->
+    <failsafe.runOrder>alphabetical</failsafe.runOrder>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.sentinelsync</groupId>

@@ -8,6 +8,9 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>sentinel-sync-simulation</artifactId>
+  <properties>
+    <skipTests>false</skipTests>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.sentinelsync</groupId>
