@@ -22,6 +22,8 @@ import io.sentinelsync.control.status.NodeMetrics;
 import io.sentinelsync.control.status.NodeReporter;
 import io.sentinelsync.control.status.StallSampler;
 import io.sentinelsync.control.status.StatusCollector;
+import io.sentinelsync.control.verify.ScrubSchedule;
+import io.sentinelsync.control.verify.ScrubService;
 import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.PeriodicTasks;
@@ -185,6 +187,14 @@ public final class ServiceNode implements AutoCloseable {
         addService(new HeadSampler(metadata, source));
         addService(new CheckpointRetainer(
                 metadata, feeds::readLatestHead, cluster.rpc().getControlLoop()));
+        addService(new ScrubService(
+                cluster,
+                events,
+                meters,
+                source,
+                feeds,
+                database,
+                new ScrubSchedule(config.scrubInterval(), config.replicator().scanBytesPerSecond())));
         addService(new PartitionController(cluster, events, meters, feeds, config.storage()));
         var buckets = new StorageClient(cluster);
         addService(new MigrationController(

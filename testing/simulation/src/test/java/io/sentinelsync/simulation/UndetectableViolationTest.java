@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.source.Chunk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,21 @@ class UndetectableViolationTest extends ScenarioTestBase {
         stream.getLeader().runOnLeader(nowNanos -> stream.getLeader().protocol.requestResnapshot(() -> {}, nowNanos));
 
         assertResnapshotsOnce(ReplicatorError.RESNAPSHOT_REQUESTED);
+        assertThat(listNewOperations()).hasSize(2).allMatch(operation -> operation.endsWith(" 0"));
+    }
+
+    @Test
+    void repairsOmittedEventInRescanThatScrubberRequestsAndRefusesAnotherMeanwhile() {
+        putDocumentWithoutEvent();
+        List<Boolean> results = new ArrayList<>();
+
+        stream.getLeader().runOnLeader(nowNanos -> {
+            results.add(stream.getLeader().protocol.requestRescan(ORDERS, "a row", () -> {}, nowNanos));
+            results.add(stream.getLeader().protocol.requestRescan(ORDERS, "a row", () -> {}, nowNanos));
+        });
+
+        assertResnapshotsOnce(ReplicatorError.SCRUB_FOUND_DIFFERENCE);
+        assertThat(results).containsExactly(true, false);
         assertThat(listNewOperations()).hasSize(2).allMatch(operation -> operation.endsWith(" 0"));
     }
 

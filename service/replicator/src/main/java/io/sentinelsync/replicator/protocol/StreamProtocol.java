@@ -248,6 +248,22 @@ public final class StreamProtocol {
         advanceState(nowNanos);
     }
 
+    /** Re-snapshots {@code collection}, and runs {@code onCommitted} once that is logged. Returns false if the stream is already scanning. */
+    public boolean requestRescan(String collection, String difference, Runnable onCommitted, long nowNanos) {
+        if (sequencer.getState() != StreamState.STREAMING) {
+            return false;
+        }
+        log.addCommitAction(onCommitted);
+        snapshots.rescanCollections(
+                List.of(collection),
+                Reason.of(
+                        ReplicatorError.SCRUB_FOUND_DIFFERENCE,
+                        "The scrubber found a change of the source that no event reported: %s.".formatted(difference)),
+                nowNanos);
+        advanceState(nowNanos);
+        return true;
+    }
+
     /** Ends the wait for the reload of dropped collections, and runs {@code onCommitted} once that is logged. Returns false if the stream is not waiting. */
     public boolean endReloadWait(Runnable onCommitted, long nowNanos) {
         if (isRetired() || snapshots.isSuperseded() || !monitor.endReloadWait(nowNanos)) {

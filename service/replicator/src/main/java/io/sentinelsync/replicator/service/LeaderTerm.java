@@ -159,6 +159,11 @@ final class LeaderTerm implements AutoCloseable {
         });
     }
 
+    CompletableFuture<Boolean> requestRescan(String collection, String difference) {
+        return runCommand((protocol, onCommitted, nowNanos) ->
+                protocol.requestRescan(collection, difference, onCommitted, nowNanos));
+    }
+
     CompletableFuture<Boolean> endReloadWait() {
         return runCommand(StreamProtocol::endReloadWait);
     }

@@ -153,6 +153,10 @@ public final class ReplicatorService implements AutoCloseable {
                 request -> CompletableFuture.supplyAsync(
                         () -> getMember(request.shardId()).readIndexPage(request),
                         context.resources().getBlockingPool()));
+        rpc.register(
+                ReplicatorRpc.REQUEST_RESCAN,
+                request -> getMember(request.shardId())
+                        .callTerm(term -> term.requestRescan(request.collection(), request.difference())));
         rpc.register(ReplicatorRpc.PROBE_MEMBER, shardId -> {
             StreamMember member = getMember(shardId);
             long checkpointId = member.getState().head().checkpointId();

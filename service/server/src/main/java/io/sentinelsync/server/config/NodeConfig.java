@@ -9,6 +9,7 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.status.CertificateExpiry;
 import io.sentinelsync.control.status.NodeProfile;
+import io.sentinelsync.control.verify.ScrubSchedule;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.MemoryBudget;
@@ -64,6 +65,7 @@ public record NodeConfig(
         long cacheBytes,
         SourceSettings source,
         Optional<Duration> sourceRetention,
+        Duration scrubInterval,
         SentinelSettings sentinel,
         IngestSettings ingest,
         ReplicatorSettings replicator,
@@ -185,6 +187,9 @@ public record NodeConfig(
                 // source.retention: How long the source's change log lasts at the peak. It is used only to show when a
                 // resume token expires.
                 source.findValue("retention", Duration.class),
+                // source.scrub_interval: The time over which the scrubber compares all replicated collections with the
+                // streams. 0s turns it off. The coordinator's value applies, so give all nodes the same one.
+                source.getOrDefault("scrub_interval", ScrubSchedule.DEFAULT_INTERVAL),
                 SettingsReader.readSentinel(sections.apply("sentinel"), failureTimeout),
                 SettingsReader.readIngest(sections.apply("ingest"), directory.resolve("spool"), database),
                 SettingsReader.readReplicator(sections.apply("replicator"), directory.resolve("index"), database),
