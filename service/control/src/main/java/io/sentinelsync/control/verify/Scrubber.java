@@ -42,9 +42,6 @@ import org.slf4j.LoggerFactory;
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-    /** The comment of the reads, which no stream has as its ID. */
-    private static final StreamId READER_ID = new StreamId(5);
-
     /** Every update of the metadata reaches all nodes. A new coordinator repeats the reads of this period at most. */
     private static final long SAVE_PERIOD_MILLIS = 10_000;
 
@@ -192,7 +189,7 @@ final class Scrubber {
         Stopwatch readTime = Stopwatch.createStarted();
         try {
             chunk = source.readChunk(
-                    READER_ID,
+                    SourceComparison.RANGE_READER_ID,
                     collection,
                     new KeyRange(progress.position().decodeKey(), DocumentKey.AFTER_ALL),
                     new BsonDocument(),

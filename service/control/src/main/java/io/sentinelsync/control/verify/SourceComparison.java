@@ -52,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  * difference in it is real.
  */
 final class SourceComparison implements AutoCloseable {
+    /** The comment of the reads of ranges. No stream has this ID, so the source's statistics do not count them as a snapshot. */
+    static final StreamId RANGE_READER_ID = new StreamId(5);
+
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
     private static final long POLL_MILLIS = 50;
 
@@ -141,7 +144,7 @@ final class SourceComparison implements AutoCloseable {
         long checkpointId = awaitFreshCheckpoint();
         return pollUntil(
                 "a current read of collection=" + collection,
-                () -> source.readChunk(streamId, collection, range, new BsonDocument(), maxDocumentCount),
+                () -> source.readChunk(RANGE_READER_ID, collection, range, new BsonDocument(), maxDocumentCount),
                 chunk -> parseCheckpointId(chunk.sentinel()) >= checkpointId);
     }
 

@@ -1,5 +1,7 @@
 package io.sentinelsync.control.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
@@ -149,7 +151,10 @@ final class ScrubModel implements Scrubber.StreamAccess {
                 case "estimateDocumentCount" ->
                     (long) selectRange(documents, (String) arguments[0], KeyRange.ALL)
                             .size();
-                case "readChunk" -> readChunk((String) arguments[1], (KeyRange) arguments[2], (int) arguments[4]);
+                case "readChunk" -> {
+                    assertThat(shards.keySet()).map(ShardId::getStreamId).doesNotContain((StreamId) arguments[0]);
+                    yield readChunk((String) arguments[1], (KeyRange) arguments[2], (int) arguments[4]);
+                }
                 default -> throw new UnsupportedOperationException(method.getName());
             };
         });
