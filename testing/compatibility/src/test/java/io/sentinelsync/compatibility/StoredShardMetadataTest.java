@@ -11,6 +11,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
+import io.sentinelsync.replicator.service.LoadScore;
 import io.sentinelsync.sentinel.StreamFence;
 import java.io.IOException;
 import java.util.List;
@@ -37,5 +38,14 @@ class StoredShardMetadataTest {
                                 new RetainedCheckpoint(stream.id(), 7))
                         .map(value -> Json.encode(value).toUtf8())
                         .toList());
+    }
+
+    @Test
+    void encodesSameLoadScore() throws IOException {
+        var score = new LoadScore(ShardId.of(new StreamId(7), 1, 4), 20);
+
+        assertThat(Json.decode(Json.encode(score), LoadScore.class)).isEqualTo(score);
+        StoredSamples.assertLinesUnchanged(
+                "shard-load-score.txt", List.of(Json.encode(score).toUtf8()));
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.Main;
-import io.sentinelsync.core.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +18,6 @@ public record CommandResult(int exitCode, String output) {
                 "-Xmx512m",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2",
-                "-D%s=%s".formatted(ShardId.TEST_PROPERTY, Boolean.getBoolean(ShardId.TEST_PROPERTY)),
                 "-D%s=%d"
                         .formatted(
                                 ClusterDescriptor.PARENT_PID_PROPERTY,

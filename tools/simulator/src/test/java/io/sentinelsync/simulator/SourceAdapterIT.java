@@ -216,7 +216,7 @@ class SourceAdapterIT {
     void passesChecksUntilSourceGetsSecondShard() {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(source.checkSource(FILTER))
-                        .hasSize(4)
+                        .hasSize(5)
                         .allMatch(finding -> finding.severity() == Finding.Severity.OK));
 
         simulator.getControl().injectFault(new Fault.ReportSharded(false, TIMEOUT));

@@ -62,7 +62,6 @@ final class RulesDeployCommand implements Callable<Integer> {
     @Option(
             names = "--shards",
             paramLabel = "COUNT",
-            hidden = true,
             description =
                     "The number of stream shards, a power of two. By default the current one, or 1. A change is a migration.")
     private @Nullable Integer shardCount;

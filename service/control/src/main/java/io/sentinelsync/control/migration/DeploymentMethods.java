@@ -10,7 +10,6 @@ import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
@@ -68,7 +67,7 @@ final class DeploymentMethods {
     private DeploymentPlan planNewStream(
             Method method, String reason, @Nullable StreamRecord active, String rulesText, int shardCount) {
         DeploymentPlan.Estimate estimate = planner.estimateNewStream(active, rulesText);
-        String advice = estimate == null || !Boolean.getBoolean(ShardId.TEST_PROPERTY)
+        String advice = estimate == null
                 ? ""
                 : ShardCounts.formatAdvice(
                         shardCount, estimate.scanBytes(), active == null ? 0 : planner.measureWriteRate(active));

@@ -33,8 +33,7 @@ final class ShardCounts {
             @Nullable RuleSetState state,
             @Nullable Integer requestedCount,
             CompiledRules rules) {
-        int currentCount = getCurrentCount(state);
-        int count = requestedCount == null ? currentCount : requestedCount;
+        int count = requestedCount == null ? getCurrentCount(state) : requestedCount;
         checkArgument(
                 ShardId.isValidCount(count),
                 "shardCount=%s must be a power of two from 1 to %s.",
@@ -43,10 +42,6 @@ final class ShardCounts {
         if (count == 1) {
             return count;
         }
-        checkArgument(
-                count == currentCount || Boolean.getBoolean(ShardId.TEST_PROPERTY),
-                "shardCount=%s is not supported: this release runs each stream as one shard.",
-                count);
         checkLevel(metadata, count);
         rules.getPlan().findOrderDependentSources().ifPresent(sources -> {
             throw new IllegalArgumentException(

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,14 +46,8 @@ class ShardDeploymentTest {
             new RuleSets(metadata, (code, streamId, message) -> {}, name -> List.of(), new ScriptedPlanner(), "app");
 
     @BeforeEach
-    void enableShards() {
-        System.setProperty(ShardId.TEST_PROPERTY, "true");
+    void enableLevel6() {
         setLevel(metadata, FeatureLevel.LEVEL_6);
-    }
-
-    @AfterEach
-    void disableShards() {
-        System.clearProperty(ShardId.TEST_PROPERTY);
     }
 
     @Test
@@ -146,12 +139,6 @@ class ShardDeploymentTest {
     void refusesShardsBelowLevel6() {
         setLevel(metadata, FeatureLevel.LEVEL_5);
         assertRefused(RULES, 2, "needs feature level 6");
-    }
-
-    @Test
-    void refusesShardsWithoutTheTestProperty() {
-        disableShards();
-        assertRefused(RULES, 2, "is not supported");
     }
 
     @Test

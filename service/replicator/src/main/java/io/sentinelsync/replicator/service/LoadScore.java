@@ -7,7 +7,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ShardId;
 
 /** How strongly a stream shard's events show the reload of a dropped collection. A shard whose score is 0 has no record. */
-record LoadScore(ShardId shardId, int score) {
+public record LoadScore(ShardId shardId, int score) {
     private static final MetadataTable<LoadScore> TABLE = new MetadataTable<>("load-scores", LoadScore.class);
 
     static int readScore(MetadataView metadata, ShardId shardId) {

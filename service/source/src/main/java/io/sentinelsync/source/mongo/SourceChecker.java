@@ -1,6 +1,5 @@
 package io.sentinelsync.source.mongo;
 
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
@@ -51,14 +50,12 @@ final class SourceChecker {
                 checkPermissions(entries);
                 var retention = new RetentionChecker(session, dialect, isSharded ? rounds::runRound : () -> {});
                 findings.addAll(retention.checkRetention(filter, spoolBytes));
-                if (Boolean.getBoolean(ShardId.TEST_PROPERTY)) {
-                    findings.add(retention.checkShardCount(
-                            filter,
-                            () -> entries.stream()
-                                    .filter(Catalog.Entry::hasChangeEvents)
-                                    .mapToLong(this::estimateBytes)
-                                    .sum()));
-                }
+                findings.add(retention.checkShardCount(
+                        filter,
+                        () -> entries.stream()
+                                .filter(Catalog.Entry::hasChangeEvents)
+                                .mapToLong(this::estimateBytes)
+                                .sum()));
             });
         });
         return List.copyOf(findings);

@@ -49,7 +49,13 @@ class SourceRequirementsIT {
             assertThat(checkSource(server.getUri()))
                     .allMatch(finding -> finding.severity() == Severity.OK)
                     .map(Finding::check)
-                    .containsExactly("topology", "post-images", "permissions", "retention", "post-image-expiry");
+                    .containsExactly(
+                            "topology",
+                            "post-images",
+                            "permissions",
+                            "retention",
+                            "post-image-expiry",
+                            "stream-shards");
             assertThat(checkSource(server.getUri()))
                     .map(Finding::message)
                     .contains("Replication will enable post-images on app.orders.");

@@ -6,7 +6,6 @@ import io.sentinelsync.bench.fault.ActionOutcome;
 import io.sentinelsync.bench.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +81,6 @@ class BenchFaultIT {
     }
 
     private Report runChecked(String scenario) throws IOException, InterruptedException {
-        return BenchWorkloads.runChecked(BenchWorkloads.extendLightLoad(scenario), directory, List.of());
+        return BenchWorkloads.runChecked(BenchWorkloads.extendLightLoad(scenario), directory);
     }
 }

@@ -12,7 +12,6 @@ import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 
 public final class BenchWorkloads {
     private BenchWorkloads() {}
@@ -24,11 +23,9 @@ public final class BenchWorkloads {
     }
 
     /** Runs the workload {@code text} on a new cluster, and requires that every action ran and every check passed. */
-    static Report runChecked(String text, Path directory, List<String> nodeJvmOptions)
-            throws IOException, InterruptedException {
+    static Report runChecked(String text, Path directory) throws IOException, InterruptedException {
         Report report = Benchmark.runWorkload(
-                new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory)
-                        .setNodeJvmOptions(nodeJvmOptions));
+                new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory));
         String summary = report.formatSummary() + "\nLogs: " + directory;
 
         assertThat(report.violations()).as(summary).isEmpty();

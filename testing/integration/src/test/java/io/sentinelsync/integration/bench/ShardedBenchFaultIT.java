@@ -3,9 +3,7 @@ package io.sentinelsync.integration.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.bench.report.Report;
-import io.sentinelsync.core.ShardId;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +25,7 @@ class ShardedBenchFaultIT {
                 .replace("replaces: field\n", "replaces: field\n  shards: 2\n");
         assertThat(text).contains("shards: 4", "shards: 2");
 
-        Report report = BenchWorkloads.runChecked(text, directory, List.of("-D" + ShardId.TEST_PROPERTY + "=true"));
+        Report report = BenchWorkloads.runChecked(text, directory);
 
         assertThat(report.actions()).hasSizeGreaterThan(2);
     }

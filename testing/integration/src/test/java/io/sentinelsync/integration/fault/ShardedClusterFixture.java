@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.integration.CommandResult;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
 import io.sentinelsync.localcluster.LocalClusterSettings;
@@ -47,7 +46,6 @@ abstract class ShardedClusterFixture extends FaultClusterFixture {
 
     @Override
     LocalClusterSettings createSettings(Path directory) throws IOException {
-        System.setProperty(ShardId.TEST_PROPERTY, "true");
         server = MongoServer.startReplicaSet(directory.resolve("source"));
         clusterDirectory = directory.resolve("cluster");
         return new LocalClusterSettings(clusterDirectory).setSourceUri(server.getUri());
@@ -62,7 +60,6 @@ abstract class ShardedClusterFixture extends FaultClusterFixture {
     @Override
     @AfterAll
     void stopCluster() {
-        System.clearProperty(ShardId.TEST_PROPERTY);
         super.stopCluster();
         Optional.ofNullable(server).ifPresent(MongoServer::close);
     }

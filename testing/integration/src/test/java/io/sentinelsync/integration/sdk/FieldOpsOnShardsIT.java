@@ -1,6 +1,5 @@
 package io.sentinelsync.integration.sdk;
 
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -8,9 +7,7 @@ import java.util.Map;
 class FieldOpsOnShardsIT extends FieldOpsScenarios {
     @Override
     void configureSource(LocalClusterSettings settings, Path directory) {
-        settings.setSourceNodes(1, 1)
-                .setNodeOptions(index ->
-                        LocalClusterSettings.ProcessOptions.ofJvmOptions("-D" + ShardId.TEST_PROPERTY + "=true"));
+        settings.setSourceNodes(1, 1);
     }
 
     @Override

@@ -40,11 +40,7 @@ final class WorkloadOptions {
     @Option(names = "--seed", paramLabel = "SEED", description = "Replace the seed.")
     private @Nullable Long seed;
 
-    @Option(
-            names = "--shards",
-            paramLabel = "COUNT",
-            hidden = true,
-            description = "Replace the shards of every stream.")
+    @Option(names = "--shards", paramLabel = "COUNT", description = "Replace the shards of every stream.")
     private @Nullable Integer shardCount;
 
     @Option(
