@@ -50,7 +50,7 @@ class RulesCompilerTest {
             SELECT id FROM t WHERE a = 'x => unterminated
             SELECT id FROM t WHERE ownerId = 1 => Write "ownerId" in double quotes
             SELECT id FROM workOrders => Write "workOrders" in double quotes
-            SELECT id FROM other.t => only database 'app'
+            SELECT id FROM other.t => which is now 'app'
             SELECT id FROM t WHERE a > auth.parameter('a') => only be compared with =
             SELECT id FROM t WHERE a != auth.user_id() => cannot be negated
             SELECT id FROM t WHERE a NOT IN (SELECT a FROM u) => NOT IN

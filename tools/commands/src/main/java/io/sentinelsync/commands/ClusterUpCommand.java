@@ -128,7 +128,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     /** Checks the rules and an external source before any file or process is created. */
     private String readCheckedRules(Path file) throws IOException {
         String text = InputFiles.readText(file);
-        SyncRules rules = RulesCompiler.compileRules(text, file.toString(), database);
+        SyncRules rules = InputFiles.compileRules(file, database);
         if (sourceUri != null) {
             try (Source source = MongoSource.connect(SourceSettings.createDefault(sourceUri, database))) {
                 for (Finding finding : source.checkSource(

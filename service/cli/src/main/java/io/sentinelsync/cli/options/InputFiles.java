@@ -17,7 +17,8 @@ public final class InputFiles {
     private InputFiles() {}
 
     public static SyncRules compileRules(Path file, String database) throws IOException {
-        return RulesCompiler.compileRules(readText(file), file.toString(), database);
+        String text = RulesCompiler.resolveDatabases(readText(file), file.toString(), database, null);
+        return RulesCompiler.compileRules(text, file.toString(), database);
     }
 
     /** Returns the content without a byte order mark. */

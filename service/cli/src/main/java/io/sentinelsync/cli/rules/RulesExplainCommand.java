@@ -1,4 +1,5 @@
 package io.sentinelsync.cli.rules;
+import io.sentinelsync.source.CollectionFilter;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -73,7 +74,7 @@ public final class RulesExplainCommand implements Callable<Integer> {
             description = "Reads documents from the source of a local cluster.")
     private @Nullable Path directory;
 
-    @Option(names = "--collection", paramLabel = "NAME", description = "The collection of the document to explain.")
+    @Option(names = "--collection", paramLabel = "NAME", description = "The collection of the document to explain. For another database, write $$DATABASE.NAME.")
     private @Nullable String collection;
 
     @Option(
@@ -110,7 +111,7 @@ public final class RulesExplainCommand implements Callable<Integer> {
         }
         checkArgument(!database.isEmpty(), "--source-uri requires --database.");
         try (MongoClient client = MongoClients.create(sourceUri)) {
-            printExplanation(explainRequest(rules, new SourceDocuments(client.getDatabase(database))));
+            printExplanation(explainRequest(rules, new SourceDocuments(client, database, CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()).listOtherDatabases())));
         } catch (MongoException e) {
             throw new IOException("Cannot read the source: " + e.getMessage(), e);
         }

@@ -24,7 +24,7 @@ public final class RulesValidateCommand implements Callable<Integer> {
     @Option(
             names = "--database",
             paramLabel = "NAME",
-            description = "The source database. Without it, database qualifiers are not checked.")
+            description = "The source database. Without it, every database qualifier denotes that database.")
     private String database = SyncRules.ANY_DATABASE;
 
     @Override

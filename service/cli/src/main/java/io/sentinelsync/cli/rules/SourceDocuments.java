@@ -1,4 +1,7 @@
 package io.sentinelsync.cli.rules;
+import com.mongodb.client.MongoClient;
+import java.util.Set;
+import io.sentinelsync.core.CollectionNames;
 
 import com.mongodb.client.MongoDatabase;
 import io.sentinelsync.core.Bytes;
@@ -11,15 +14,19 @@ import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
 /** Reads the current documents of the source for an explanation. It never writes. */
-record SourceDocuments(MongoDatabase database) implements DocumentSource {
+record SourceDocuments(MongoClient client, String database, Set<String> otherDatabases) implements DocumentSource {
     @Override
     public List<String> listCollections() {
-        return database.listCollectionNames().into(new ArrayList<>());
+        List<String> names = client.getDatabase(database).listCollectionNames().into(new ArrayList<>());
+        for (String other : otherDatabases) {
+            client.getDatabase(other).listCollectionNames().map(name -> CollectionNames.createName(other, name)).into(names);
+        }
+        return names;
     }
 
     @Override
     public void scanDocuments(String collection, BsonDocument filter, Consumer<Bytes> consumer) {
-        database.getCollection(collection, RawBsonDocument.class)
+        client.getDatabase(CollectionNames.getDatabase(collection, database)).getCollection(CollectionNames.getLocalName(collection), RawBsonDocument.class)
                 .find(filter)
                 .forEach(document -> consumer.accept(RawBson.encodeDocument(document)));
     }

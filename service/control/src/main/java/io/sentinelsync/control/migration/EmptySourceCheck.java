@@ -1,4 +1,14 @@
 package io.sentinelsync.control.migration;
+import io.sentinelsync.rules.runtime.CompiledRules;
+import io.sentinelsync.rules.plan.Plan.BucketSource;
+import io.sentinelsync.rules.plan.RowQuery;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
+import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.ClusterClient;
@@ -48,9 +58,45 @@ public final class EmptySourceCheck implements DataLossCheck {
                         .orElse(0L);
     }
 
+    /** If one of several databases has lost its documents, the result is that database's count, so that the others cannot hide the loss. */
     @Override
     public long countSourceDocuments(StreamId streamId, long maxCount) {
         List<String> collections = listCollections(streamId);
+        for (Map.Entry<String, Long> replicated : countReplicatedByDatabase(streamId).entrySet()) {
+            long replicatedCount = Math.min(maxCount, replicated.getValue());
+            long count = countDocuments(
+                    collections.stream().filter(name -> getDatabase(name).equals(replicated.getKey())).toList(), replicatedCount);
+            if (DataLossCheck.isDataLost(replicatedCount, count)) {
+                return count;
+            }
+        }
+        return countDocuments(collections, maxCount);
+    }
+
+    /** Returns a lower bound for each database that alone fills a table, or nothing if the stream reads only one database. */
+    private Map<String, Long> countReplicatedByDatabase(StreamId streamId) {
+        SetMultimap<String, RowQuery> queriesByDatabase = HashMultimap.create();
+        streamRules(streamId)
+                .flatMap(rules -> rules.getPlan().sources().stream())
+                .map(BucketSource::query)
+                .forEach(query -> queriesByDatabase.put(getDatabase(query.collections().name()), query));
+        Map<String, Long> counts = new HashMap<>();
+        if (queriesByDatabase.keySet().size() > 1) {
+            new ReplicatorClient(cluster).estimateRowCounts(streamId).join().forEach((table, count) -> {
+                Set<String> databases = Multimaps.filterValues(queriesByDatabase, query -> query.canFillTable(table)).keySet();
+                if (databases.size() == 1) {
+                    counts.merge(databases.iterator().next(), count, Math::max);
+                }
+            });
+        }
+        return counts;
+    }
+
+    private static String getDatabase(String collection) {
+        return CollectionNames.getDatabase(collection, SyncRules.ANY_DATABASE);
+    }
+
+    private long countDocuments(List<String> collections, long maxCount) {
         long count = sumCounts(collections, maxCount, this::estimateCount);
         if (!DataLossCheck.isDataLost(maxCount, count) || count < MAX_QUICK_COUNT) {
             return count;
@@ -67,11 +113,15 @@ public final class EmptySourceCheck implements DataLossCheck {
     }
 
     /** During a change in place, the index still has the rows of the earlier revisions. */
-    @Override
-    public List<String> listCollections(StreamId streamId) {
+    private Stream<CompiledRules> streamRules(StreamId streamId) {
         return cluster.metadata().getView().get(StreamRecord.TABLE.getKey(streamId)).stream()
                 .flatMap(stream ->
-                        stream.listRules().stream().map(rules -> stream.compileRules(rules, SyncRules.ANY_DATABASE)))
+                        stream.listRules().stream().map(rules -> stream.compileRules(rules, SyncRules.ANY_DATABASE)));
+    }
+
+    @Override
+    public List<String> listCollections(StreamId streamId) {
+        return streamRules(streamId)
                 .flatMap(rules -> source
                         .listCollectionNames(
                                 CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()))

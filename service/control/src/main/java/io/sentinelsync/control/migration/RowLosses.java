@@ -1,4 +1,5 @@
 package io.sentinelsync.control.migration;
+import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
@@ -149,7 +150,7 @@ final class RowLosses {
                                 serving.rules().getCollectionPrefixes())
                         .stream()
                         .filter(prefix -> candidate.rowCounts().keySet().stream()
-                                .noneMatch(added -> added.name().startsWith(prefix)))
+                                .noneMatch(added -> added.name().startsWith(CollectionNames.getLocalName(prefix))))
                         .map("the wildcard %s%%"::formatted);
         return Stream.concat(emptyTables, emptyWildcards)
                 .findFirst()

@@ -1,4 +1,5 @@
 package io.sentinelsync.rules.bson;
+import io.sentinelsync.core.CollectionNames;
 
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
@@ -27,7 +28,7 @@ public final class DocumentView {
     private boolean hasReadInvalidUtf8;
 
     public DocumentView(String collection, Bytes document, FieldTable fields, BsonTranscoder transcoder) {
-        this.collection = collection;
+        this.collection = CollectionNames.getLocalName(collection);
         this.document = document;
         this.fields = fields;
         this.transcoder = transcoder;
@@ -37,6 +38,7 @@ public final class DocumentView {
         decodedValues = new Object[fields.getSlotCount()];
     }
 
+    /** Returns the collection's name within its database. */
     public String getCollection() {
         return collection;
     }

@@ -37,7 +37,7 @@ final class PlanBuilder {
     String addLookup(RowQuery lookup, String ruleName, int line) {
         return lookupPrefixes.computeIfAbsent(lookup, key -> {
             String prefix =
-                    Buckets.LOOKUP_PREFIX + escapeName(lookup.collections().name()) + "|" + lookupPrefixes.size();
+                    Buckets.LOOKUP_PREFIX + escapeName(lookup.getTablePattern().name()) + "|" + lookupPrefixes.size();
             sources.add(new BucketSource(prefix, lookup, ruleName, line));
             return prefix;
         });

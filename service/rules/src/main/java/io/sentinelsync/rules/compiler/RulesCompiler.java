@@ -1,4 +1,6 @@
 package io.sentinelsync.rules.compiler;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 
 import io.sentinelsync.rules.Diagnostic;
 import io.sentinelsync.rules.RulesException;
@@ -33,8 +35,7 @@ public final class RulesCompiler {
     private static final int MAX_ERROR_COUNT = 100;
 
     private final RulesFile file;
-    private final String database;
-    private final boolean checksQualifiers;
+    private final DatabaseQualifiers qualifiers;
     private final Node root;
     private final Map<String, Node> sections;
     private final RulesConfig config;
@@ -43,34 +44,66 @@ public final class RulesCompiler {
     private final Set<Diagnostic> warnings = new LinkedHashSet<>();
     private long totalSqlLength;
 
-    private RulesCompiler(RulesFile file, String database, boolean checksQualifiers) {
+    private RulesCompiler(RulesFile file, DatabaseQualifiers qualifiers) {
         this.file = file;
-        this.database = database;
-        this.checksQualifiers = checksQualifiers;
+        this.qualifiers = qualifiers;
         root = file.parseRoot();
         sections = file.readMapping(root, "the rules file", "config", "streams", "with", "bucket_definitions");
         config = RulesConfig.readConfig(file, sections.get("config"), this::addWarning);
     }
 
     /**
-     * Compiles {@code text} for the source database {@code database}.
+     * Compiles {@code text} for the source database {@code database}. A text that names other databases must be a result of {@link #resolveDatabases}.
      *
      * @param fileName appears in diagnostics only
      * @throws RulesException if the text has any error
      */
     public static CompiledRules compileRules(String text, String fileName, String database) {
-        return new RulesCompiler(new RulesFile(text, fileName), database, !database.equals(SyncRules.ANY_DATABASE))
-                .compileSections();
+        return createCompiler(text, fileName, database, true).compileSections();
     }
 
     /** Like {@link #compileRules}, but accepts any qualifier, because {@code database} can have been renamed since the deployment. */
     public static CompiledRules compileDeployedRules(String text, String fileName, String database) {
-        return new RulesCompiler(new RulesFile(text, fileName), database, false).compileSections();
+        return createCompiler(text, fileName, database, false).compileSections();
     }
 
     /** Returns the audience and the required claim of {@code text}, which are no part of its compiled rules. */
     public static StatedTokenPolicy readStatedPolicy(String text, String fileName) {
-        return new RulesCompiler(new RulesFile(text, fileName), SyncRules.ANY_DATABASE, false).config.statedPolicy();
+        return createCompiler(text, fileName, SyncRules.ANY_DATABASE, false).config.statedPolicy();
+    }
+
+    /**
+     * Returns an operator's {@code text} in the form that is compiled and stored, in which each qualifier that does not match {@code
+     * database} denotes another database. A text without such a qualifier stays as it is.
+     *
+     * @param deployedText the rules that {@code text} replaces. Their qualifiers for an earlier name of {@code database} are errors
+     */
+    public static String resolveDatabases(String text, String fileName, String database, @Nullable String deployedText) {
+        if (database.equals(SyncRules.ANY_DATABASE)) {
+            return text;
+        }
+        Supplier<Set<String>> formerNames = Suppliers.memoize(
+                () -> deployedText == null ? Set.of() : listOwnQualifiers(deployedText, fileName, database));
+        var qualifiers = new DatabaseQualifiers(database, name -> !formerNames.get().contains(name), true);
+        new RulesCompiler(new RulesFile(text, fileName), qualifiers).compileSections();
+        return qualifiers.writeComment(text);
+    }
+
+    /** Returns the other databases of a result of {@link #resolveDatabases}. */
+    public static Set<String> readOtherDatabases(String resolvedText) {
+        return DatabaseQualifiers.readComment(resolvedText);
+    }
+
+    private static Set<String> listOwnQualifiers(String deployedText, String fileName, String database) {
+        RulesCompiler compiler = createCompiler(deployedText, fileName, database, false);
+        compiler.compileSections();
+        return compiler.qualifiers.getOwnQualifiers();
+    }
+
+    private static RulesCompiler createCompiler(String text, String fileName, String database, boolean checksQualifiers) {
+        return new RulesCompiler(
+                new RulesFile(text, fileName),
+                new DatabaseQualifiers(database, readOtherDatabases(text)::contains, checksQualifiers));
     }
 
     private CompiledRules compileSections() {
@@ -250,8 +283,7 @@ public final class RulesCompiler {
                 query,
                 new QueryOptions(
                         dialect,
-                        database,
-                        checksQualifiers,
+                        qualifiers,
                         config.hasFixedJsonExtract(),
                         commonTables,
                         (message, offset) -> warnings.add(file.createDiagnostic(node, offset, message))));

@@ -1,4 +1,5 @@
 package io.sentinelsync.rules.compiler;
+import io.sentinelsync.core.CollectionNames;
 
 import io.sentinelsync.rules.compiler.BoundSelect.Item;
 import io.sentinelsync.rules.compiler.BoundSelect.Output;
@@ -70,8 +71,7 @@ final class SelectBinder {
         // Its warnings were reported, and its references checked, where it is defined.
         var isolatedOptions = new QueryOptions(
                 options.dialect(),
-                options.database(),
-                options.checksQualifiers(),
+                options.qualifiers(),
                 options.hasFixedJsonExtract(),
                 Map.of(),
                 (message, offset) -> {});
@@ -161,8 +161,10 @@ final class SelectBinder {
 
     private void bindTable(Table table, @Nullable SqlToken alias) {
         SqlToken name = query.getToken(table.getName());
+        String otherDatabase = null;
         if (table.getSchemaName() != null) {
-            checkDatabase(query.getToken(table.getSchemaName()));
+            SqlToken qualifier = query.getToken(table.getSchemaName());
+            otherDatabase = options.qualifiers().resolveQualifier(parsePattern(qualifier), qualifier);
         } else {
             BoundSelect commonTable = bindCommonTable(name);
             if (commonTable != null) {
@@ -170,18 +172,12 @@ final class SelectBinder {
                 return;
             }
         }
-        int source = sources.addCollection(parsePattern(name));
+        CollectionPattern pattern = parsePattern(name);
+        int source = sources.addCollection(
+                new CollectionPattern(CollectionNames.createName(otherDatabase, pattern.name()), pattern.isPrefix()));
         scope.addRelation(alias == null ? name : alias, new SourceRelation(source));
         if (alias != null) {
             aliases.put(source, alias);
-        }
-    }
-
-    private void checkDatabase(SqlToken schema) {
-        if (options.checksQualifiers() && !parsePattern(schema).matchesCollection(options.database())) {
-            throw schema.createError(
-                    "The query reads database %s, but only database '%s' is replicated. Remove the qualifier."
-                            .formatted(schema.image(), options.database()));
         }
     }
 

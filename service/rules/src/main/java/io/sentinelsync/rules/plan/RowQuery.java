@@ -1,4 +1,5 @@
 package io.sentinelsync.rules.plan;
+import io.sentinelsync.core.CollectionNames;
 
 import io.sentinelsync.rules.OutputTable;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,17 @@ public record RowQuery(
     /** Returns the table or the lookup that receives the rows of {@code collection}. */
     public OutputTable getTable(String collection) {
         CollectionPattern pattern = getTablePattern();
-        return new OutputTable(pattern.isPrefix() ? collection : pattern.name(), projection == null);
+        return new OutputTable(pattern.isPrefix() ? CollectionNames.getLocalName(collection) : pattern.name(), projection == null);
     }
 
-    /** Returns the names that the table of a row can have: the alias, or else the collection. */
+    public boolean canFillTable(OutputTable table) {
+        return (projection == null) == table.lookup() && getTablePattern().matchesCollection(table.name());
+    }
+
+    /** Returns the names that the table of a row can have: the alias, or else the collection without its database. */
     public CollectionPattern getTablePattern() {
         return projection == null || projection.table() == null
-                ? collections
+                ? collections.getLocalPattern()
                 : new CollectionPattern(projection.table(), false);
     }
 }

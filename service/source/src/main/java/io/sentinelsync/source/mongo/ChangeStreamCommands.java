@@ -1,4 +1,6 @@
 package io.sentinelsync.source.mongo;
+import org.bson.BsonValue;
+import io.sentinelsync.core.CollectionNames;
 
 import static io.sentinelsync.source.mongo.ExclusionExpression.createCall;
 
@@ -18,7 +20,13 @@ import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the aggregate command that opens a change stream. */
+/**
+ * Builds the aggregate command that opens a change stream.
+ *
+ * <p>On MongoDB, only a filter with other databases needs a stream of the whole deployment, and the privileges for it. That stream's events
+ * carry the {@linkplain CollectionNames qualified name} in {@code ns.coll} and {@code to.coll}, so no later step can take another database's collection or
+ * sentinel for that of {@code source.database}. The events of that database, and their tokens, are the same in both streams.
+ */
 final class ChangeStreamCommands {
     private static final Pattern REGEX_METACHARACTER = Pattern.compile("[\\\\^$.|?*+()\\[\\]{}]");
 
@@ -39,17 +47,32 @@ final class ChangeStreamCommands {
             // Mongos refuses that option, and cloneCollectionAsCapped too.
             case SHARDED_MONGODB -> BsonDocument.parse("{fullDocument: 'whenAvailable'}");
         };
+        if (isMultiDatabase(dialect, filter)) {
+            options.append("allChangesForCluster", BsonBoolean.TRUE);
+        }
         if (resumeAfter != null) {
             options.append("resumeAfter", RawBson.wrapDocument(resumeAfter.bytes()));
         }
         var pipeline = new BsonArray(List.of(
                 new BsonDocument("$changeStream", options),
                 new BsonDocument("$match", createEventQuery(dialect, new BsonString(database), filter)),
-                new BsonDocument("$project", createProjection(dialect, filter))));
+                new BsonDocument("$project", createProjection(dialect, new BsonString(database), filter))));
         return new BsonDocument("aggregate", new BsonInt32(1))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(0)))
                 .append("comment", new BsonString(shardId.getStreamId().toString()));
+    }
+
+    /** Returns the database on which the result of {@link #createAggregate} must run. */
+    static String getCommandDatabase(SourceDialect dialect, String database, CollectionFilter filter) {
+        return dialect == SourceDialect.DOCUMENTDB || isMultiDatabase(dialect, filter)
+                ? PinnedSession.ADMIN_DATABASE
+                : database;
+    }
+
+    /** On DocumentDB, every listing for such a filter fails, but a shared cursor still serves the other streams. */
+    static boolean isMultiDatabase(SourceDialect dialect, CollectionFilter filter) {
+        return dialect.isMongoDb() && !filter.listOtherDatabases().isEmpty();
     }
 
     /** Returns a DocumentDB {@code aggregate} for all collections of {@code database} except {@code excludedNames}. */
@@ -82,12 +105,19 @@ final class ChangeStreamCommands {
 
     private static BsonDocument createEventQuery(SourceDialect dialect, BsonString database, CollectionFilter filter) {
         return switch (dialect) {
-            case MONGODB, SHARDED_MONGODB ->
-                createCall(
+            case MONGODB, SHARDED_MONGODB -> {
+                BsonString ownDatabase = isMultiDatabase(dialect, filter) ? database : null;
+                BsonDocument endQuery = BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}");
+                if (ownDatabase != null) {
+                    // The drop of another database also has an event for each collection, and leaves the position valid.
+                    endQuery.append("ns.db", ownDatabase);
+                }
+                yield createCall(
                         "$or",
-                        createNameExpression("$ns.coll", filter),
-                        createNameExpression("$to.coll", filter).append("operationType", new BsonString("rename")),
-                        BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}"));
+                        createNameCondition("$ns", ownDatabase, filter),
+                        createNameCondition("$to", ownDatabase, filter).append("operationType", new BsonString("rename")),
+                        endQuery);
+            }
             case DOCUMENTDB -> {
                 var query = new BsonDocument("ns.db", database);
                 query.putAll(createNameQuery(filter));
@@ -100,16 +130,40 @@ final class ChangeStreamCommands {
      * MongoDB would translate a query on a collection's name into one regular expression for each name and prefix, and run
      * them on every oplog entry. See journal/mongodb-cursor-filter.md.
      */
-    private static BsonDocument createNameExpression(String fieldPath, CollectionFilter filter) {
-        var name = new BsonString(fieldPath);
+    private static BsonDocument createNameCondition(String namespacePath, @Nullable BsonString ownDatabase, CollectionFilter filter) {
+        BsonValue name = createNameExpression(namespacePath, ownDatabase);
         var alternatives = new BsonArray();
         alternatives.add(createCall("$in", name, new BsonDocument("$literal", listNames(filter))));
         for (String prefix : filter.prefixes()) {
             BsonDocument index =
                     createCall("$indexOfBytes", name, new BsonDocument("$literal", new BsonString(prefix)));
-            alternatives.add(createCall("$eq", index, new BsonInt32(0)));
+            alternatives.add(
+                    prefix.isEmpty() && ownDatabase != null
+                            ? createDatabaseCondition(namespacePath, ownDatabase)
+                            : createCall("$eq", index, new BsonInt32(0)));
         }
         return new BsonDocument("$expr", new BsonDocument("$or", alternatives));
+    }
+
+    /** Computes {@link CollectionNames#createName}. {@code ownDatabase} is null in a stream that has no other database. */
+    private static BsonValue createNameExpression(String namespacePath, @Nullable BsonString ownDatabase) {
+        var collection = new BsonString(namespacePath + ".coll");
+        return ownDatabase == null
+                ? collection
+                : createCall(
+                        "$cond",
+                        createDatabaseCondition(namespacePath, ownDatabase),
+                        collection,
+                        createCall(
+                                "$concat",
+                                new BsonDocument("$literal", new BsonString(CollectionNames.QUALIFIER_MARK)),
+                                new BsonString(namespacePath + ".db"),
+                                new BsonString("."),
+                                collection));
+    }
+
+    private static BsonDocument createDatabaseCondition(String namespacePath, BsonString database) {
+        return createCall("$eq", new BsonString(namespacePath + ".db"), new BsonDocument("$literal", database));
     }
 
     /** Each prefix gets a condition of its own, because DocumentDB ignores a regular expression within {@code $in}. */
@@ -133,15 +187,22 @@ final class ChangeStreamCommands {
      * Leaves out updateDescription, which can double an event's size and take it above the 16 MiB limit, and replaces a
      * post-image that fails its filter with {@code false}.
      */
-    private static BsonDocument createProjection(SourceDialect dialect, CollectionFilter filter) {
+    private static BsonDocument createProjection(SourceDialect dialect, BsonString database, CollectionFilter filter) {
         BsonDocument projection =
                 BsonDocument.parse("{operationType: 1, ns: 1, to: 1, documentKey: 1, fullDocument: 1}");
+        BsonString ownDatabase = isMultiDatabase(dialect, filter) ? database : null;
+        for (String field : ownDatabase == null ? List.<String>of() : List.of("ns", "to")) {
+            String path = "$" + field;
+            BsonDocument renamed = new BsonDocument("db", new BsonString(path + ".db"))
+                    .append("coll", createNameExpression(path, ownDatabase));
+            projection.put(field, createCall("$cond", new BsonString(path), renamed, new BsonString("$$REMOVE")));
+        }
         if (dialect == SourceDialect.SHARDED_MONGODB) {
             // ShardKeyChanges reads the shard key from post-images, so none is replaced.
             projection.putAll(BsonDocument.parse("{lsid: 1, txnNumber: 1}"));
         } else if (!filter.documentFilters().isEmpty()) {
             var arguments = new BsonArray(List.of(
-                    ExclusionExpression.translateFilters(filter.documentFilters()),
+                    ExclusionExpression.translateFilters(filter.documentFilters(), createNameExpression("$ns", ownDatabase)),
                     BsonBoolean.FALSE,
                     new BsonString("$fullDocument")));
             projection.put("fullDocument", new BsonDocument("$cond", arguments));

@@ -1,4 +1,5 @@
 package io.sentinelsync.source.mongo;
+import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -72,6 +73,7 @@ final class CollectionScanner {
 
     private final PinnedSession session;
     private final Catalog catalog;
+    private final String database;
     private final String collection;
     private final Duration readTimeout;
 
@@ -83,10 +85,11 @@ final class CollectionScanner {
         this.session = session;
         this.catalog = catalog;
         this.collection = collection;
+        database = CollectionNames.getDatabase(collection, session.getDatabase());
     }
 
     long estimateDocumentCount() {
-        return session.runCommand(createCommand("count")).getNumber("n").longValue();
+        return session.runCommand(database, createCommand("count")).getNumber("n").longValue();
     }
 
     long countDocuments(long maxCount) {
@@ -94,7 +97,7 @@ final class CollectionScanner {
                 new BsonDocument("$limit", new BsonInt64(maxCount)), new BsonDocument("$count", new BsonString("n"))));
         BsonDocument aggregate =
                 createCommand("aggregate").append("pipeline", pipeline).append("cursor", new BsonDocument());
-        return CommandCursor.readAll(session, session.getDatabase(), aggregate).stream()
+        return CommandCursor.readAll(session, database, aggregate).stream()
                 .mapToLong(result -> RawBson.wrapDocument(result).getNumber("n").longValue())
                 .sum();
     }
@@ -106,7 +109,7 @@ final class CollectionScanner {
         BsonDocument distinct = createCommand("distinct")
                 .append("key", new BsonString("_id"))
                 .append("query", createKeyFilter(queried));
-        Set<DocumentKey> present = session.runCommand(distinct).getArray("values").stream()
+        Set<DocumentKey> present = session.runCommand(database, distinct).getArray("values").stream()
                 .map(DocumentKey::fromBsonValue)
                 .collect(Collectors.toSet());
         return queried.stream().filter(key -> !present.contains(key)).toList();
@@ -117,7 +120,7 @@ final class CollectionScanner {
         Multimap<DocumentKey, Bytes> byKey = Multimaps.index(documents, CollectionScanner::parseKey);
         List<Bytes> found = new ArrayList<>();
         BsonDocument find = createCommand("find").append("filter", createKeyFilter(byKey.keySet()));
-        try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
+        try (var cursor = new CommandCursor(session, database, find)) {
             while (!cursor.isExhausted()) {
                 for (Bytes stored : cursor.readBatch(new BsonDocument())) {
                     for (Bytes expected : byKey.get(parseKey(stored))) {
@@ -285,7 +288,7 @@ final class CollectionScanner {
                 .append("filter", new BsonDocument("_id", RawBson.encodeKeys(Map.of("$eq", key))))
                 .append("projection", new BsonDocument("_id", new BsonInt32(1)))
                 .append("readConcern", new BsonDocument("level", new BsonString("snapshot")));
-        if (CommandCursor.readAll(session, session.getDatabase(), find).size() < 2) {
+        if (CommandCursor.readAll(session, database, find).size() < 2) {
             return new SourceException(
                     SourceError.SOURCE_UNAVAILABLE,
                     "The document %s of the collection %s moved to another source shard during a read."
@@ -308,11 +311,11 @@ final class CollectionScanner {
         if (!acceptsSentinel.test(readSentinel())) {
             return false;
         }
-        BsonDocument find = new BsonDocument("find", new BsonString(collection))
+        BsonDocument find = new BsonDocument("find", new BsonString(CollectionNames.getLocalName(collection)))
                 .append("readConcern", readConcern)
                 .append("maxTimeMS", new BsonInt32(0))
                 .append("comment", new BsonString(streamId.toString()));
-        try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
+        try (var cursor = new CommandCursor(session, database, find)) {
             while (!cursor.isExhausted()) {
                 visitor.accept(cursor.readBatch(new BsonDocument("batchSize", new BsonInt32(VISIT_BATCH_SIZE))).stream()
                         .map(document -> new ScannedDocument(parseKey(document), document))
@@ -360,7 +363,7 @@ final class CollectionScanner {
     }
 
     private Page readMatches(BsonDocument find, int limit) {
-        try (var cursor = new CommandCursor(session, session.getDatabase(), find)) {
+        try (var cursor = new CommandCursor(session, database, find)) {
             List<Bytes> batch = new ArrayList<>();
             // A page of a sharded source omits its last document.
             while (batch.size() < (isSharded() ? 2 : 1) && !cursor.isExhausted()) {
@@ -372,7 +375,7 @@ final class CollectionScanner {
 
     /** Without maxTimeMS, the source would keep executing a query after the session's read timeout. */
     BsonDocument createCommand(String name) {
-        return new BsonDocument(name, new BsonString(collection))
+        return new BsonDocument(name, new BsonString(CollectionNames.getLocalName(collection)))
                 .append(
                         "maxTimeMS",
                         new BsonInt64(readTimeout.plus(TIME_LIMIT_MARGIN).toMillis()));

@@ -28,21 +28,22 @@ final class ExclusionExpression {
 
     private ExclusionExpression() {}
 
-    static BsonValue translateFilters(Map<String, BsonDocument> filtersByCollection) {
+    /** {@code name} is the expression for the name of an event's collection. */
+    static BsonValue translateFilters(Map<String, BsonDocument> filtersByCollection, BsonValue name) {
         Map<BsonDocument, BsonArray> collectionsByFilter = new LinkedHashMap<>();
         filtersByCollection.forEach((collection, filter) -> collectionsByFilter
                 .computeIfAbsent(filter, unused -> new BsonArray())
                 .add(new BsonString(collection)));
         List<BsonValue> alternatives = new ArrayList<>();
         collectionsByFilter.forEach((filter, collections) ->
-                alternatives.add(new ExclusionExpression().translateExclusion(collections, filter)));
+                alternatives.add(new ExclusionExpression().translateExclusion(name, collections, filter)));
         return combineTerms("$or", alternatives);
     }
 
-    private BsonValue translateExclusion(BsonArray collections, BsonDocument filter) {
+    private BsonValue translateExclusion(BsonValue name, BsonArray collections, BsonDocument filter) {
         BsonValue matches = translateFilter(filter);
         List<BsonValue> terms = new ArrayList<>();
-        terms.add(createComparison("$in", new BsonString("$ns.coll"), collections));
+        terms.add(createComparison("$in", name, collections));
         terms.add(createCall("$not", matches));
         requiredTypes.forEach((field, types) -> terms.add(createComparison("$in", createCall("$type", field), types)));
         return combineTerms("$and", terms);

@@ -1,4 +1,5 @@
 package io.sentinelsync.source.mongo;
+import io.sentinelsync.core.CollectionNames;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
@@ -33,13 +34,15 @@ final class KeySampler {
     private static final int BATCH_SIZE = 256;
 
     private final PinnedSession session;
+    private final String database;
     private final String collection;
     private final Duration timeLimit;
 
     /** The server ends each of up to three queries after {@code timeLimit}. */
     KeySampler(PinnedSession session, String collection, Duration timeLimit) {
         this.session = session;
-        this.collection = collection;
+        database = CollectionNames.getDatabase(collection, session.getDatabase());
+        this.collection = CollectionNames.getLocalName(collection);
         this.timeLimit = timeLimit;
     }
 
@@ -79,7 +82,7 @@ final class KeySampler {
     /** Passes the {@code _id} of each result to {@code consumer}, and returns whether the query completed. */
     private boolean tryQuery(BsonDocument command, Consumer<BsonValue> consumer) {
         command.append("maxTimeMS", new BsonInt64(timeLimit.toMillis()));
-        try (var cursor = new CommandCursor(session, session.getDatabase(), command)) {
+        try (var cursor = new CommandCursor(session, database, command)) {
             while (!cursor.isExhausted()) {
                 for (Bytes document : cursor.readBatch(createBatchOptions())) {
                     consumer.accept(RawBson.wrapDocument(document).get("_id"));

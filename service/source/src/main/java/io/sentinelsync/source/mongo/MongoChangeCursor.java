@@ -118,6 +118,9 @@ final class MongoChangeCursor implements ChangeCursor {
         try {
             runAggregate(ChangeStreamCommands.createAggregate(dialect, database, shardId, selection, resumeAfter));
         } catch (SourceException e) {
+            if (ChangeStreamCommands.isMultiDatabase(dialect, filter)) {
+                SourcePrivileges.throwIfOtherDatabasesDenied(e, filter.listOtherDatabases());
+            }
             if (e.getCause() instanceof MongoCommandException
                     && !selection.documentFilters().isEmpty()) {
                 // Azure does not document which expressions a change stream supports. Its refusal is not a lost
@@ -130,7 +133,7 @@ final class MongoChangeCursor implements ChangeCursor {
     }
 
     private void runAggregate(BsonDocument aggregate) {
-        String commandDatabase = dialect == SourceDialect.DOCUMENTDB ? PinnedSession.ADMIN_DATABASE : database;
+        String commandDatabase = ChangeStreamCommands.getCommandDatabase(dialect, database, filter);
         if (renames != null) {
             try {
                 reader.openCursor(

@@ -40,9 +40,9 @@ final class PostImageEnabler {
             if (catalog.lacksPostImages(entry) && !tryEnablePostImages(catalog, entry)) {
                 timeout = new SourceException(
                         SourceError.POST_IMAGES_PENDING,
-                        ("The collection %s.%s stores no post-images, and collMod did not get its lock within"
+                        ("The collection %s stores no post-images, and collMod did not get its lock within"
                                         + " maxTimeMS=%d. Snapshots wait, and the service retries every second.")
-                                .formatted(catalog.getDatabase(), entry.name(), getMaxTimeMillis(catalog)),
+                                .formatted(catalog.formatNamespace(entry.name()), getMaxTimeMillis(catalog)),
                         "end the open transactions on the collection, or, at a time when its writes may wait, %s."
                                 .formatted(catalog.describeManualCommand(entry)));
             }

@@ -1,4 +1,5 @@
 package io.sentinelsync.source.mongo;
+import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -38,8 +39,8 @@ final class ScanIndexes {
     }
 
     private static Set<String> listIndexedFields(PinnedSession session, String collection) {
-        var command = new BsonDocument("listIndexes", new BsonString(collection));
-        return CommandCursor.readAll(session, session.getDatabase(), command).stream()
+        var command = new BsonDocument("listIndexes", new BsonString(CollectionNames.getLocalName(collection)));
+        return CommandCursor.readAll(session, CollectionNames.getDatabase(collection, session.getDatabase()), command).stream()
                 .map(RawBson::wrapDocument)
                 .filter(index -> !index.containsKey("partialFilterExpression") && !index.containsKey("hidden"))
                 .map(index -> List.copyOf(index.getDocument("key").keySet()))

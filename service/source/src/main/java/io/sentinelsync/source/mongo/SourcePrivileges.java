@@ -1,4 +1,5 @@
 package io.sentinelsync.source.mongo;
+import java.util.Set;
 
 import com.google.common.collect.ImmutableList;
 import io.sentinelsync.core.Json;
@@ -68,6 +69,18 @@ final class SourcePrivileges {
                         "run `doctor`, which names the privileges that a sharded source needs and the commands that grant them.",
                         error.getCause())
                 : error;
+    }
+
+    /** Throws with the remedy if {@code error} is the denial of a command that reads {@code otherDatabases}. */
+    static void throwIfOtherDatabasesDenied(SourceException error, Set<String> otherDatabases) {
+        if (DriverErrors.hasServerCode(error, DriverErrors.UNAUTHORIZED)) {
+            throw new SourceException(
+                    SourceError.SOURCE_ACCESS_DENIED,
+                    "Rules that read databases=%s need one change stream of the whole deployment. %s"
+                            .formatted(otherDatabases, error.toFinding("permissions").message()),
+                    "in the user's database, run db.grantRolesToUser(USER, [{role: \"readAnyDatabase\", db: \"admin\"}]).",
+                    error.getCause());
+        }
     }
 
     private String describeGrant(Privilege privilege) {
