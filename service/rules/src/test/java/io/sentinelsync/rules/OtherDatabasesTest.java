@@ -110,6 +110,17 @@ class OtherDatabasesTest {
         assertThat(resolveDatabases(edited)).isEqualTo(TWO_DATABASES.replace("erp.parts", "parts"));
     }
 
+    /** A stream with several shards refuses such rules, because two documents can yield one row. */
+    @ParameterizedTest
+    @CsvSource({"parts, true", "erp.parts, false", "erp.\"p%\", false"})
+    void findsTableThatTwoDatabasesFill(String table, boolean dependsOnOrder) {
+        String text = formatStream(
+                "SELECT _id AS id FROM erp.parts WHERE a = auth.user_id()",
+                "SELECT _id AS id FROM %s WHERE b = auth.parameter('b')".formatted(table));
+
+        assertThat(compileDeployed(resolveDatabases(text), "app").getPlan().findOrderDependentSources().isPresent()).isEqualTo(dependsOnOrder);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "admin, is internal to the source",

@@ -93,6 +93,7 @@ public final class RuleSetRestore {
                     : findPolicy(state, stream).orElse(state.getDeployedPolicy(stream));
             policy.checkAssignable(current.applyChanges(current.getVersion(), changes), name);
             ShardCounts.checkLevel(current, stream.shardCount());
+            OtherDatabases.checkLevel(current, stream.rulesText());
             StreamId id = StreamId.generate(ThreadLocalRandom.current());
             new RuleSetState(
                             policy,

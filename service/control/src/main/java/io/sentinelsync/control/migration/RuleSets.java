@@ -109,6 +109,10 @@ public final class RuleSets {
             return migrate || manual || migrationSeconds != null || retireAfterSeconds != null;
         }
 
+        DeployRequest withRules(String text) {
+            return new DeployRequest(text, fileName, audience, requiredClaim, manual, acceptRowLoss, migrationSeconds, retireAfterSeconds, migrate, shardCount, partialCheckpoints);
+        }
+
         /** Adds the values that the rules file states. Throws if an option contradicts them. */
         DeployRequest withStatedPolicy(StatedTokenPolicy stated) {
             checkArgument(
@@ -195,6 +199,7 @@ public final class RuleSets {
     private final Metadata metadata;
     private final EventLog eventLog;
     private final Function<String, List<RequestContext>> userSampler;
+    private final DeploymentPlanner planner;
     private final DeploymentMethods methods;
     private final String database;
 
@@ -206,6 +211,7 @@ public final class RuleSets {
             DeploymentPlanner planner,
             String database) {
         methods = new DeploymentMethods(planner, database);
+        this.planner = planner;
         this.metadata = metadata;
         this.eventLog = eventLog;
         this.userSampler = userSampler;
@@ -213,9 +219,10 @@ public final class RuleSets {
     }
 
     /** Returns what {@link #deployRules} would do now, and changes nothing. */
-    public DeploymentPlan planDeployment(String name, DeployRequest request) {
-        CompiledRules rules = compileRequest(name, request);
+    public DeploymentPlan planDeployment(String name, DeployRequest operatorRequest) {
         MetadataView latest = metadata.readLatest().join();
+        DeployRequest request = resolveDatabases(latest, name, operatorRequest);
+        CompiledRules rules = compileRequest(name, request);
         RuleSetOptions options = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
         DeploymentPlan plan = methods.planDeployment(latest, name, addStatedPolicy(latest, name, request), rules);
         return OptionChanges.describeChange(RuleSetOptions.readFrom(latest, name), options)
@@ -230,7 +237,7 @@ public final class RuleSets {
      */
     public DeployResult deployRules(String name, DeployRequest options, long connectionCount) {
         MetadataView latest = metadata.readLatest().join();
-        DeployRequest request = addStatedPolicy(latest, name, options);
+        DeployRequest request = addStatedPolicy(latest, name, resolveDatabases(latest, name, options));
         RuleSetOptions ruleSetOptions = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
         DeployResult result = deployRules(latest, name, request, connectionCount, false, false);
         RuleSetOptions previousOptions = RuleSetOptions.readFrom(latest, name);
@@ -308,8 +315,13 @@ public final class RuleSets {
         return request.withStatedPolicy(stated);
     }
 
-    private CompiledRules compileRequest(String name, DeployRequest request) {
+    /** Only an operator's deployment resolves qualifiers. A rollback or a confirmation keeps the stored resolution. */
+    private DeployRequest resolveDatabases(MetadataView metadataView, String name, DeployRequest request) {
         checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
+        return request.withRules(OtherDatabases.resolveDatabases(metadataView, name, requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name), database, planner));
+    }
+
+    private CompiledRules compileRequest(String name, DeployRequest request) {
         return RulesCompiler.compileRules(
                 requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name), database);
     }
