@@ -68,8 +68,7 @@ class OtherDatabasesTest {
         "\"$%\", $$, $erp.orders"
     })
     void selectsCollectionsOfOneDatabase(String table, String selected, String unselected) {
-        SyncRules rules = RulesFixture.compileRules(
-                resolveDatabases(formatStream("SELECT _id AS id FROM " + table)));
+        SyncRules rules = RulesFixture.compileRules(resolveDatabases(formatStream("SELECT _id AS id FROM " + table)));
 
         assertThat(rules.readsCollection(selected)).isTrue();
         assertThat(rules.readsCollection(unselected)).isFalse();
@@ -118,7 +117,11 @@ class OtherDatabasesTest {
                 "SELECT _id AS id FROM erp.parts WHERE a = auth.user_id()",
                 "SELECT _id AS id FROM %s WHERE b = auth.parameter('b')".formatted(table));
 
-        assertThat(compileDeployed(resolveDatabases(text), "app").getPlan().findOrderDependentSources().isPresent()).isEqualTo(dependsOnOrder);
+        assertThat(compileDeployed(resolveDatabases(text), "app")
+                        .getPlan()
+                        .findOrderDependentSources()
+                        .isPresent())
+                .isEqualTo(dependsOnOrder);
     }
 
     @ParameterizedTest
@@ -130,8 +133,7 @@ class OtherDatabasesTest {
         "\"tenant_%\", selects no other database"
     })
     void rejectsQualifier(String qualifier, String expectedCause) {
-        assertThatThrownBy(() -> resolveDatabases(
-                        formatStream("SELECT _id AS id FROM %s.parts".formatted(qualifier))))
+        assertThatThrownBy(() -> resolveDatabases(formatStream("SELECT _id AS id FROM %s.parts".formatted(qualifier))))
                 .isInstanceOf(RulesException.class)
                 .hasMessageContaining(expectedCause);
     }

@@ -1,16 +1,21 @@
 package io.sentinelsync.source;
 
 import com.google.common.collect.Maps;
+import io.sentinelsync.core.CollectionNames;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
- * Selects data collections by exact name or prefix. It never selects the sentinel's or a system collection.
+ * Selects data collections by exact name or prefix; see {@link CollectionNames}. It never selects a sentinel's or a system collection.
  *
  * @param documentFilters scan filters by collection name. A cursor may report a write whose document fails its filter as
  *     a deletion, which saves transferring the document
@@ -20,6 +25,15 @@ public record CollectionFilter(List<String> names, List<String> prefixes, Map<St
 
     public static CollectionFilter of(Collection<String> names, Collection<String> prefixes) {
         return new CollectionFilter(List.copyOf(new TreeSet<>(names)), List.copyOf(new TreeSet<>(prefixes)), Map.of());
+    }
+
+    /** Returns a filter that selects every collection of {@code otherDatabases}. */
+    public static CollectionFilter ofOtherDatabases(Collection<String> otherDatabases) {
+        return of(
+                List.of(),
+                otherDatabases.stream()
+                        .map(database -> CollectionNames.createName(database, ""))
+                        .toList());
     }
 
     /** Returns a filter that selects the collections of all {@code filters}, and all their documents. */
@@ -40,6 +54,14 @@ public record CollectionFilter(List<String> names, List<String> prefixes, Map<St
         return !prefixes.isEmpty() || !names.stream().allMatch(isKnown);
     }
 
+    /** Returns the databases, other than {@code source.database}, in which this filter can select a collection. */
+    public Set<String> listOtherDatabases() {
+        return Stream.concat(names.stream(), prefixes.stream())
+                .map(CollectionNames::findOtherDatabase)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     public CollectionFilter withDocumentFilters(Function<String, BsonDocument> filterLookup) {
         return new CollectionFilter(
                 names,
@@ -48,7 +70,8 @@ public record CollectionFilter(List<String> names, List<String> prefixes, Map<St
     }
 
     public boolean matchesCollection(String collection) {
-        if (collection.equals(SentinelStore.COLLECTION) || collection.startsWith("system.")) {
+        String localName = CollectionNames.getLocalName(collection);
+        if (localName.equals(SentinelStore.COLLECTION) || localName.startsWith("system.")) {
             return false;
         }
         return hasNameOrPrefix(collection);
@@ -59,6 +82,6 @@ public record CollectionFilter(List<String> names, List<String> prefixes, Map<St
     }
 
     private boolean hasPrefixOf(String text) {
-        return !prefixes.isEmpty() && prefixes.stream().anyMatch(text::startsWith);
+        return !prefixes.isEmpty() && prefixes.stream().anyMatch(prefix -> CollectionNames.hasPrefix(text, prefix));
     }
 }

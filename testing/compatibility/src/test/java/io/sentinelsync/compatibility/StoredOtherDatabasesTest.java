@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class StoredOtherDatabasesTest {
     @Test
     void readsReleasedRules() throws IOException {
-        CompiledRules rules =
-                RulesCompiler.compileDeployedRules(StoredSamples.readText("other-databases.yaml"), "default", "renamed");
+        CompiledRules rules = RulesCompiler.compileDeployedRules(
+                StoredSamples.readText("other-databases.yaml"), "default", "renamed");
 
         assertThat(rules.getCollectionNames()).containsExactlyInAnyOrder("$erp.parts", "$hr.members", "orders");
         assertThat(rules.getPlan().sources()).map(BucketSource::prefix).contains("~members|0");

@@ -10,7 +10,6 @@ import io.sentinelsync.core.FreePorts;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
 import io.sentinelsync.rules.SyncRules;
-import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.simulator.SourceBehavior;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Finding;

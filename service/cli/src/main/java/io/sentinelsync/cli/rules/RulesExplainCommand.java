@@ -1,5 +1,4 @@
 package io.sentinelsync.cli.rules;
-import io.sentinelsync.source.CollectionFilter;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -21,6 +20,7 @@ import io.sentinelsync.rules.explain.DocumentSource;
 import io.sentinelsync.rules.explain.Explanation;
 import io.sentinelsync.rules.explain.JsonDocuments;
 import io.sentinelsync.rules.explain.RulesExplainer;
+import io.sentinelsync.source.CollectionFilter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -74,7 +74,10 @@ public final class RulesExplainCommand implements Callable<Integer> {
             description = "Reads documents from the source of a local cluster.")
     private @Nullable Path directory;
 
-    @Option(names = "--collection", paramLabel = "NAME", description = "The collection of the document to explain. For another database, write $$DATABASE.NAME.")
+    @Option(
+            names = "--collection",
+            paramLabel = "NAME",
+            description = "The collection of the document to explain. For another database, write $$DATABASE.NAME.")
     private @Nullable String collection;
 
     @Option(
@@ -111,7 +114,13 @@ public final class RulesExplainCommand implements Callable<Integer> {
         }
         checkArgument(!database.isEmpty(), "--source-uri requires --database.");
         try (MongoClient client = MongoClients.create(sourceUri)) {
-            printExplanation(explainRequest(rules, new SourceDocuments(client, database, CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes()).listOtherDatabases())));
+            printExplanation(explainRequest(
+                    rules,
+                    new SourceDocuments(
+                            client,
+                            database,
+                            CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
+                                    .listOtherDatabases())));
         } catch (MongoException e) {
             throw new IOException("Cannot read the source: " + e.getMessage(), e);
         }

@@ -1,14 +1,13 @@
 package io.sentinelsync.cli.rules;
-import com.mongodb.client.MongoClient;
-import java.util.Set;
-import io.sentinelsync.core.CollectionNames;
 
-import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.MongoClient;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.explain.DocumentSource;
 import io.sentinelsync.source.RawBson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -19,14 +18,18 @@ record SourceDocuments(MongoClient client, String database, Set<String> otherDat
     public List<String> listCollections() {
         List<String> names = client.getDatabase(database).listCollectionNames().into(new ArrayList<>());
         for (String other : otherDatabases) {
-            client.getDatabase(other).listCollectionNames().map(name -> CollectionNames.createName(other, name)).into(names);
+            client.getDatabase(other)
+                    .listCollectionNames()
+                    .map(name -> CollectionNames.createName(other, name))
+                    .into(names);
         }
         return names;
     }
 
     @Override
     public void scanDocuments(String collection, BsonDocument filter, Consumer<Bytes> consumer) {
-        client.getDatabase(CollectionNames.getDatabase(collection, database)).getCollection(CollectionNames.getLocalName(collection), RawBsonDocument.class)
+        client.getDatabase(CollectionNames.getDatabase(collection, database))
+                .getCollection(CollectionNames.getLocalName(collection), RawBsonDocument.class)
                 .find(filter)
                 .forEach(document -> consumer.accept(RawBson.encodeDocument(document)));
     }

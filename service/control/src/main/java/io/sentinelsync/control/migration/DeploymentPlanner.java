@@ -17,6 +17,9 @@ public interface DeploymentPlanner {
      */
     Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun);
 
+    /** Throws unless the source has {@code otherDatabase} and can replicate it beside {@code source.database}. */
+    void checkOtherDatabase(String otherDatabase);
+
     /** Estimates a new stream for {@code rulesText}. Returns null if the source cannot be read. */
     DeploymentPlan.@Nullable Estimate estimateNewStream(@Nullable StreamRecord active, String rulesText);
 

@@ -1,31 +1,31 @@
 package io.sentinelsync.control.migration;
-import io.sentinelsync.rules.runtime.CompiledRules;
-import io.sentinelsync.rules.plan.Plan.BucketSource;
-import io.sentinelsync.rules.plan.RowQuery;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
-import io.sentinelsync.core.CollectionNames;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
+import io.sentinelsync.rules.plan.Plan.BucketSource;
+import io.sentinelsync.rules.plan.RowQuery;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.loss.DataLossCheck;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 
 /** Compares what each stream has replicated with what its collections hold now. */
 public final class EmptySourceCheck implements DataLossCheck {
@@ -62,10 +62,14 @@ public final class EmptySourceCheck implements DataLossCheck {
     @Override
     public long countSourceDocuments(StreamId streamId, long maxCount) {
         List<String> collections = listCollections(streamId);
-        for (Map.Entry<String, Long> replicated : countReplicatedByDatabase(streamId).entrySet()) {
+        for (Map.Entry<String, Long> replicated :
+                countReplicatedByDatabase(streamId).entrySet()) {
             long replicatedCount = Math.min(maxCount, replicated.getValue());
             long count = countDocuments(
-                    collections.stream().filter(name -> getDatabase(name).equals(replicated.getKey())).toList(), replicatedCount);
+                    collections.stream()
+                            .filter(name -> getDatabase(name).equals(replicated.getKey()))
+                            .toList(),
+                    replicatedCount);
             if (DataLossCheck.isDataLost(replicatedCount, count)) {
                 return count;
             }
@@ -79,11 +83,13 @@ public final class EmptySourceCheck implements DataLossCheck {
         streamRules(streamId)
                 .flatMap(rules -> rules.getPlan().sources().stream())
                 .map(BucketSource::query)
-                .forEach(query -> queriesByDatabase.put(getDatabase(query.collections().name()), query));
+                .forEach(query ->
+                        queriesByDatabase.put(getDatabase(query.collections().name()), query));
         Map<String, Long> counts = new HashMap<>();
         if (queriesByDatabase.keySet().size() > 1) {
             new ReplicatorClient(cluster).estimateRowCounts(streamId).join().forEach((table, count) -> {
-                Set<String> databases = Multimaps.filterValues(queriesByDatabase, query -> query.canFillTable(table)).keySet();
+                Set<String> databases = Multimaps.filterValues(queriesByDatabase, query -> query.canFillTable(table))
+                        .keySet();
                 if (databases.size() == 1) {
                     counts.merge(databases.iterator().next(), count, Math::max);
                 }

@@ -1,8 +1,8 @@
 package io.sentinelsync.control.migration;
-import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.rules.plan.CollectionPattern;
 import io.sentinelsync.rules.plan.Plan.BucketSource;

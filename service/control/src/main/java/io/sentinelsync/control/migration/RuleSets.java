@@ -110,7 +110,18 @@ public final class RuleSets {
         }
 
         DeployRequest withRules(String text) {
-            return new DeployRequest(text, fileName, audience, requiredClaim, manual, acceptRowLoss, migrationSeconds, retireAfterSeconds, migrate, shardCount, partialCheckpoints);
+            return new DeployRequest(
+                    text,
+                    fileName,
+                    audience,
+                    requiredClaim,
+                    manual,
+                    acceptRowLoss,
+                    migrationSeconds,
+                    retireAfterSeconds,
+                    migrate,
+                    shardCount,
+                    partialCheckpoints);
         }
 
         /** Adds the values that the rules file states. Throws if an option contradicts them. */
@@ -318,7 +329,13 @@ public final class RuleSets {
     /** Only an operator's deployment resolves qualifiers. A rollback or a confirmation keeps the stored resolution. */
     private DeployRequest resolveDatabases(MetadataView metadataView, String name, DeployRequest request) {
         checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
-        return request.withRules(OtherDatabases.resolveDatabases(metadataView, name, requireNonNullElse(request.rules(), ""), requireNonNullElse(request.fileName(), name), database, planner));
+        return request.withRules(OtherDatabases.resolveDatabases(
+                metadataView,
+                name,
+                requireNonNullElse(request.rules(), ""),
+                requireNonNullElse(request.fileName(), name),
+                database,
+                planner));
     }
 
     private CompiledRules compileRequest(String name, DeployRequest request) {

@@ -103,6 +103,11 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     }
 
     @Override
+    public void checkOtherDatabase(String otherDatabase) {
+        OtherDatabases.checkSource(source, otherDatabase);
+    }
+
+    @Override
     public @Nullable Estimate estimateNewStream(@Nullable StreamRecord active, String rulesText) {
         CompiledRules after = RulesCompiler.compileRules(rulesText, "rules", database);
         CompiledRules before = active == null

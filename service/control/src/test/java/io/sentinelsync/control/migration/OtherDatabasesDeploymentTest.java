@@ -79,7 +79,8 @@ class OtherDatabasesDeploymentTest {
     private void deployRules(String database, String table) {
         String rules = "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id FROM %s'}}}".formatted(table);
         createRuleSets(database)
-                .deployRules("north", new DeployRequest(rules, null, null, null, false, false, null, null, false, null), 0);
+                .deployRules(
+                        "north", new DeployRequest(rules, null, null, null, false, false, null, null, false, null), 0);
     }
 
     private RuleSets createRuleSets(String database) {
@@ -87,7 +88,8 @@ class OtherDatabasesDeploymentTest {
     }
 
     private static Set<String> listCollections(FakeMetadata target, String database) {
-        StreamRecord stream = RuleSetState.findIn(target.getView(), "north").orElseThrow().active();
+        StreamRecord stream =
+                RuleSetState.findIn(target.getView(), "north").orElseThrow().active();
         return stream.compileRules(stream.getLatestRules(), database).getCollectionNames();
     }
 

@@ -5,10 +5,19 @@ import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
 import io.sentinelsync.core.StreamId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 
 /** Plans every change in place, and holds the rules that contain the column {@code typo}. */
 final class ScriptedPlanner implements DeploymentPlanner {
+    final List<String> checkedDatabases = new ArrayList<>();
+
+    @Override
+    public void checkOtherDatabase(String otherDatabase) {
+        checkedDatabases.add(otherDatabase);
+    }
+
     @Override
     public Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
         StreamRules latest = active.getLatestRules();

@@ -1,8 +1,8 @@
 package io.sentinelsync.rules.bson;
-import io.sentinelsync.core.CollectionNames;
 
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.value.EvaluationException;
 import io.sentinelsync.rules.value.InvalidUtf8;
 import io.sentinelsync.rules.value.JsonOutput;

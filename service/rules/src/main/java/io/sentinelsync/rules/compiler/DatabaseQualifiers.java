@@ -42,7 +42,8 @@ final class DatabaseQualifiers {
         return index < 0
                 ? Set.of()
                 : new TreeSet<>(Splitter.on(' ')
-                        .splitToList(text.substring(index + COMMENT_START.length()).strip()));
+                        .splitToList(
+                                text.substring(index + COMMENT_START.length()).strip()));
     }
 
     /** Returns {@code text} with a comment for the other databases of this compilation, in place of any earlier one. */

@@ -1,6 +1,6 @@
 package io.sentinelsync.rules.compiler;
-import io.sentinelsync.core.CollectionNames;
 
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.compiler.BoundSelect.Output;
 import io.sentinelsync.rules.compiler.Scope.Relation;
 import io.sentinelsync.rules.compiler.Scope.SourceRelation;
@@ -79,8 +79,10 @@ record ReferenceBinder(SelectBinder select) {
                     "%s() needs a collection, but %s is not one.".formatted(name.image(), table.image()));
         }
         return switch (name.getName()) {
-            case "schema" -> new Expr.Literal(CollectionNames.getDatabase(
- select.sources.getCollection(relation.source()).name(), select.options.qualifiers().getSourceDatabase()));
+            case "schema" ->
+                new Expr.Literal(CollectionNames.getDatabase(
+                        select.sources.getCollection(relation.source()).name(),
+                        select.options.qualifiers().getSourceDatabase()));
             case "table_name" -> new Expr.CollectionName(relation.source());
             case "table_suffix" -> createSuffix(relation.source());
             default ->
@@ -113,7 +115,8 @@ record ReferenceBinder(SelectBinder select) {
     }
 
     private Expr createSuffix(int source) {
-        long start = select.sources.getCollection(source).getLocalPattern().name().length() + 1L;
+        long start =
+                select.sources.getCollection(source).getLocalPattern().name().length() + 1L;
         return new Expr.Call(Operator.SUBSTRING, new Expr.CollectionName(source), new Expr.Literal(start));
     }
 }

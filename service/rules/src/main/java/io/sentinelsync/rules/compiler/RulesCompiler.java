@@ -1,7 +1,6 @@
 package io.sentinelsync.rules.compiler;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 
+import com.google.common.base.Suppliers;
 import io.sentinelsync.rules.Diagnostic;
 import io.sentinelsync.rules.RulesException;
 import io.sentinelsync.rules.StatedTokenPolicy;
@@ -24,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -69,7 +69,9 @@ public final class RulesCompiler {
 
     /** Returns the audience and the required claim of {@code text}, which are no part of its compiled rules. */
     public static StatedTokenPolicy readStatedPolicy(String text, String fileName) {
-        return createCompiler(text, fileName, SyncRules.ANY_DATABASE, false).config.statedPolicy();
+        return createCompiler(text, fileName, SyncRules.ANY_DATABASE, false)
+                .config
+                .statedPolicy();
     }
 
     /**
@@ -78,13 +80,15 @@ public final class RulesCompiler {
      *
      * @param deployedText the rules that {@code text} replaces. Their qualifiers for an earlier name of {@code database} are errors
      */
-    public static String resolveDatabases(String text, String fileName, String database, @Nullable String deployedText) {
+    public static String resolveDatabases(
+            String text, String fileName, String database, @Nullable String deployedText) {
         if (database.equals(SyncRules.ANY_DATABASE)) {
             return text;
         }
         Supplier<Set<String>> formerNames = Suppliers.memoize(
                 () -> deployedText == null ? Set.of() : listOwnQualifiers(deployedText, fileName, database));
-        var qualifiers = new DatabaseQualifiers(database, name -> !formerNames.get().contains(name), true);
+        var qualifiers =
+                new DatabaseQualifiers(database, name -> !formerNames.get().contains(name), true);
         new RulesCompiler(new RulesFile(text, fileName), qualifiers).compileSections();
         return qualifiers.writeComment(text);
     }
@@ -100,7 +104,8 @@ public final class RulesCompiler {
         return compiler.qualifiers.getOwnQualifiers();
     }
 
-    private static RulesCompiler createCompiler(String text, String fileName, String database, boolean checksQualifiers) {
+    private static RulesCompiler createCompiler(
+            String text, String fileName, String database, boolean checksQualifiers) {
         return new RulesCompiler(
                 new RulesFile(text, fileName),
                 new DatabaseQualifiers(database, readOtherDatabases(text)::contains, checksQualifiers));

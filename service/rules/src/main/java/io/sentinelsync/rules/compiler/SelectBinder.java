@@ -1,6 +1,6 @@
 package io.sentinelsync.rules.compiler;
-import io.sentinelsync.core.CollectionNames;
 
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.compiler.BoundSelect.Item;
 import io.sentinelsync.rules.compiler.BoundSelect.Output;
 import io.sentinelsync.rules.compiler.Scope.Relation;

@@ -1,4 +1,5 @@
 package io.sentinelsync.rules.plan;
+
 import io.sentinelsync.core.CollectionNames;
 
 /** One collection, or all collections whose names start with {@code name}. See {@link CollectionNames}. */

@@ -73,9 +73,10 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
                 || !query.getTablePattern().overlapsPattern(other.getTablePattern())) {
             return false;
         }
-        boolean keepCollectionNames = query.getTablePattern().equals(query.collections().getLocalPattern())
-                && other.getTablePattern().equals(other.collections().getLocalPattern())
-                && query.collections().overlapsPattern(other.collections());
+        boolean keepCollectionNames =
+                query.getTablePattern().equals(query.collections().getLocalPattern())
+                        && other.getTablePattern().equals(other.collections().getLocalPattern())
+                        && query.collections().overlapsPattern(other.collections());
         boolean readSameCollection = query.collections().equals(other.collections())
                 && !query.collections().isPrefix();
         return !(keepCollectionNames || readSameCollection)

@@ -1,6 +1,6 @@
 package io.sentinelsync.rules.plan;
-import io.sentinelsync.core.CollectionNames;
 
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.OutputTable;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,8 @@ public record RowQuery(
     /** Returns the table or the lookup that receives the rows of {@code collection}. */
     public OutputTable getTable(String collection) {
         CollectionPattern pattern = getTablePattern();
-        return new OutputTable(pattern.isPrefix() ? CollectionNames.getLocalName(collection) : pattern.name(), projection == null);
+        return new OutputTable(
+                pattern.isPrefix() ? CollectionNames.getLocalName(collection) : pattern.name(), projection == null);
     }
 
     public boolean canFillTable(OutputTable table) {

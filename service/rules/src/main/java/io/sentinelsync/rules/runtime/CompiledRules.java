@@ -2,6 +2,7 @@ package io.sentinelsync.rules.runtime;
 
 import com.google.common.collect.ImmutableSet;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.rules.BucketResolution;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.Diagnostic;
@@ -90,10 +91,7 @@ public final class CompiledRules implements SyncRules {
 
     @Override
     public boolean namesTable(OutputTable table) {
-        return plan.sources().stream()
-                .map(BucketSource::query)
-                .anyMatch(query -> (query.projection() == null) == table.lookup()
-                        && query.getTablePattern().matchesCollection(table.name()));
+        return plan.sources().stream().map(BucketSource::query).anyMatch(query -> query.canFillTable(table));
     }
 
     @Override
@@ -160,7 +158,7 @@ public final class CompiledRules implements SyncRules {
             return evaluator;
         }
         for (Map.Entry<String, CollectionEvaluator> entry : evaluatorsByPrefix.entrySet()) {
-            if (collection.startsWith(entry.getKey())) {
+            if (CollectionNames.hasPrefix(collection, entry.getKey())) {
                 return entry.getValue();
             }
         }

@@ -1,5 +1,8 @@
 package io.sentinelsync.source.mongo;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.RawBson;
@@ -10,14 +13,17 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
-/** Reads and checks the collections of the replicated database. It creates only the sentinel's. Not thread-safe. */
+/** Reads and checks the collections of the replicated databases. It creates only the sentinel's. Not thread-safe. */
 final class Catalog {
     private static final String POST_IMAGES_OPTION = "changeStreamPreAndPostImages";
 
@@ -35,14 +41,15 @@ final class Catalog {
             boolean hasPostImages,
             boolean hasCollation,
             boolean hasShardKey) {
-        static Entry parse(BsonDocument description) {
+        static Entry parse(@Nullable String otherDatabase, BsonDocument description) {
             var empty = new BsonDocument();
             BsonDocument options = description.getDocument("options", empty);
             BsonDocument info = description.getDocument("info", empty);
             BsonValue uuid = info.get("uuid");
             BsonValue locale = options.getDocument("collation", empty).get("locale");
             return new Entry(
-                    description.getString("name").getValue(),
+                    CollectionNames.createName(
+                            otherDatabase, description.getString("name").getValue()),
                     description.getString("type", new BsonString("collection")).getValue(),
                     uuid instanceof BsonBinary binary ? HexFormat.of().formatHex(binary.getData()) : "",
                     BsonBoolean.TRUE.equals(
@@ -61,21 +68,30 @@ final class Catalog {
         this.dialect = dialect;
     }
 
-    String getDatabase() {
-        return session.getDatabase();
+    String getDatabase(String collection) {
+        return CollectionNames.getDatabase(collection, session.getDatabase());
+    }
+
+    /** Returns {@code DATABASE.COLLECTION}. */
+    String formatNamespace(String collection) {
+        return getDatabase(collection) + "." + CollectionNames.getLocalName(collection);
     }
 
     SourceDialect getDialect() {
         return dialect;
     }
 
+    /** Returns the collections of {@code source.database}. */
     List<Entry> listAllEntries() {
-        return readEntries(new BsonDocument());
+        return readEntries(null, new BsonDocument());
     }
 
     /** Returns the selected collections by name. A prefix selects no views or time series. */
     List<Entry> listEntries(CollectionFilter filter) {
-        return listAllEntries().stream()
+        return Stream.concat(
+                        Stream.of(listAllEntries()),
+                        filter.listOtherDatabases().stream().map(this::listOtherEntries))
+                .flatMap(List::stream)
                 .filter(entry -> filter.matchesCollection(entry.name()))
                 .filter(entry -> entry.hasChangeEvents() || filter.names().contains(entry.name()))
                 .sorted(Comparator.comparing(Entry::name))
@@ -90,7 +106,10 @@ final class Catalog {
     }
 
     Optional<Entry> findEntry(String collection) {
-        return readEntries(new BsonDocument("name", new BsonString(collection))).stream()
+        return readEntries(
+                        CollectionNames.findOtherDatabase(collection),
+                        new BsonDocument("name", new BsonString(CollectionNames.getLocalName(collection))))
+                .stream()
                 .filter(entry -> entry.name().equals(collection))
                 .findFirst();
     }
@@ -100,8 +119,8 @@ final class Catalog {
         if (lacksPostImages(entry)) {
             throw new SourceException(
                     SourceError.POST_IMAGES_DISABLED,
-                    "The collection %s.%s stores no post-images, so its updates cannot be replicated in order."
-                            .formatted(session.getDatabase(), entry.name()),
+                    "The collection %s stores no post-images, so its updates cannot be replicated in order."
+                            .formatted(formatNamespace(entry.name())),
                     "%s, or grant the user the role dbAdmin there. Replication then continues by itself."
                             .formatted(describeManualCommand(entry)));
         }
@@ -111,12 +130,12 @@ final class Catalog {
     String describeManualCommand(Entry entry) {
         return "in the database %s, run db.runCommand(%s)"
                 .formatted(
-                        session.getDatabase(),
+                        getDatabase(entry.name()),
                         createPostImagesCommand("collMod", entry.name()).toJson());
     }
 
     private void checkSupported(Entry entry) {
-        String namespace = session.getDatabase() + "." + entry.name();
+        String namespace = formatNamespace(entry.name());
         if (!entry.hasChangeEvents()) {
             throw new SourceException(
                     SourceError.COLLECTION_UNSUPPORTED,
@@ -135,7 +154,8 @@ final class Catalog {
     /** Returns whether {@code entry} lacks post-images and the user's roles allow enabling them. */
     boolean canEnablePostImages(Entry entry) {
         return lacksPostImages(entry)
-                && new SourcePrivileges(session).allowsAction("collMod", session.getDatabase(), entry.name());
+                && new SourcePrivileges(session)
+                        .allowsAction("collMod", getDatabase(entry.name()), CollectionNames.getLocalName(entry.name()));
     }
 
     /** On MongoDB, creates the sentinel's collection with post-images or enables them. */
@@ -170,20 +190,39 @@ final class Catalog {
 
     /** Runs collMod. The write concern is 1, because {@code maxTimeMillis} would also limit the wait for replication. */
     void enablePostImages(Entry entry, int maxTimeMillis) {
-        session.runCommand(createPostImagesCommand("collMod", entry.name())
-                .append("maxTimeMS", new BsonInt32(maxTimeMillis))
-                .append("writeConcern", new BsonDocument("w", new BsonInt32(1))));
+        session.runCommand(
+                getDatabase(entry.name()),
+                createPostImagesCommand("collMod", entry.name())
+                        .append("maxTimeMS", new BsonInt32(maxTimeMillis))
+                        .append("writeConcern", new BsonDocument("w", new BsonInt32(1))));
     }
 
-    private List<Entry> readEntries(BsonDocument query) {
+    private List<Entry> listOtherEntries(String otherDatabase) {
+        if (!dialect.isMongoDb()) {
+            throw new SourceException(
+                    SourceError.COLLECTION_UNSUPPORTED,
+                    "The rules read database=%s beside source.database=%s, but Azure DocumentDB documents no change stream that orders several databases."
+                            .formatted(otherDatabase, session.getDatabase()),
+                    "move those collections to source.database, and remove their qualifiers.");
+        }
+        try {
+            return readEntries(otherDatabase, new BsonDocument());
+        } catch (SourceException e) {
+            SourcePrivileges.throwIfOtherDatabasesDenied(e, Set.of(otherDatabase));
+            throw e;
+        }
+    }
+
+    private List<Entry> readEntries(@Nullable String otherDatabase, BsonDocument query) {
         var command = new BsonDocument("listCollections", new BsonInt32(1)).append("filter", query);
-        return CommandCursor.readAll(session, session.getDatabase(), command).stream()
-                .map(description -> Entry.parse(RawBson.wrapDocument(description)))
+        return CommandCursor.readAll(session, requireNonNullElse(otherDatabase, session.getDatabase()), command)
+                .stream()
+                .map(description -> Entry.parse(otherDatabase, RawBson.wrapDocument(description)))
                 .toList();
     }
 
     private static BsonDocument createPostImagesCommand(String commandName, String collection) {
-        return new BsonDocument(commandName, new BsonString(collection))
+        return new BsonDocument(commandName, new BsonString(CollectionNames.getLocalName(collection)))
                 .append(POST_IMAGES_OPTION, new BsonDocument("enabled", BsonBoolean.TRUE));
     }
 }

@@ -1,9 +1,8 @@
 package io.sentinelsync.source.mongo;
-import org.bson.BsonValue;
-import io.sentinelsync.core.CollectionNames;
 
 import static io.sentinelsync.source.mongo.ExclusionExpression.createCall;
 
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.RawBson;
@@ -18,6 +17,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,13 +109,15 @@ final class ChangeStreamCommands {
                 BsonString ownDatabase = isMultiDatabase(dialect, filter) ? database : null;
                 BsonDocument endQuery = BsonDocument.parse("{operationType: {$in: ['dropDatabase', 'invalidate']}}");
                 if (ownDatabase != null) {
-                    // The drop of another database also has an event for each collection, and leaves the position valid.
+                    // The drop of another database also has an event for each collection, and leaves the position
+                    // valid.
                     endQuery.append("ns.db", ownDatabase);
                 }
                 yield createCall(
                         "$or",
                         createNameCondition("$ns", ownDatabase, filter),
-                        createNameCondition("$to", ownDatabase, filter).append("operationType", new BsonString("rename")),
+                        createNameCondition("$to", ownDatabase, filter)
+                                .append("operationType", new BsonString("rename")),
                         endQuery);
             }
             case DOCUMENTDB -> {
@@ -130,7 +132,8 @@ final class ChangeStreamCommands {
      * MongoDB would translate a query on a collection's name into one regular expression for each name and prefix, and run
      * them on every oplog entry. See journal/mongodb-cursor-filter.md.
      */
-    private static BsonDocument createNameCondition(String namespacePath, @Nullable BsonString ownDatabase, CollectionFilter filter) {
+    private static BsonDocument createNameCondition(
+            String namespacePath, @Nullable BsonString ownDatabase, CollectionFilter filter) {
         BsonValue name = createNameExpression(namespacePath, ownDatabase);
         var alternatives = new BsonArray();
         alternatives.add(createCall("$in", name, new BsonDocument("$literal", listNames(filter))));
@@ -202,7 +205,8 @@ final class ChangeStreamCommands {
             projection.putAll(BsonDocument.parse("{lsid: 1, txnNumber: 1}"));
         } else if (!filter.documentFilters().isEmpty()) {
             var arguments = new BsonArray(List.of(
-                    ExclusionExpression.translateFilters(filter.documentFilters(), createNameExpression("$ns", ownDatabase)),
+                    ExclusionExpression.translateFilters(
+                            filter.documentFilters(), createNameExpression("$ns", ownDatabase)),
                     BsonBoolean.FALSE,
                     new BsonString("$fullDocument")));
             projection.put("fullDocument", new BsonDocument("$cond", arguments));

@@ -1,10 +1,10 @@
 package io.sentinelsync.source.mongo;
-import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.Chunk.ScannedDocument;
@@ -89,7 +89,9 @@ final class CollectionScanner {
     }
 
     long estimateDocumentCount() {
-        return session.runCommand(database, createCommand("count")).getNumber("n").longValue();
+        return session.runCommand(database, createCommand("count"))
+                .getNumber("n")
+                .longValue();
     }
 
     long countDocuments(long maxCount) {

@@ -1,7 +1,7 @@
 package io.sentinelsync.source.mongo;
-import io.sentinelsync.core.CollectionNames;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceError;

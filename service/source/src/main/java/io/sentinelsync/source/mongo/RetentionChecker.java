@@ -1,5 +1,4 @@
 package io.sentinelsync.source.mongo;
-import java.util.Set;
 
 import com.google.common.base.Suppliers;
 import io.sentinelsync.core.Bytes;
@@ -39,13 +38,11 @@ final class RetentionChecker {
 
     private final PinnedSession session;
     private final SourceDialect dialect;
-    private final CollectionFilter sampled;
     private final Runnable beforeRead;
     private final Supplier<Map<String, WriteRate>> writeRates = Suppliers.memoize(this::measureWriteRates);
 
     /** {@code beforeRead} makes the source deliver its earlier writes. */
-    RetentionChecker(PinnedSession session, SourceDialect dialect, Set<String> otherDatabases, Runnable beforeRead) {
-        sampled = CollectionFilter.unite(List.of(CollectionFilter.of(List.of(), List.of("")), CollectionFilter.ofOtherDatabases(otherDatabases)));
+    RetentionChecker(PinnedSession session, SourceDialect dialect, Runnable beforeRead) {
         this.beforeRead = beforeRead;
         this.session = session;
         this.dialect = dialect;
@@ -195,7 +192,7 @@ final class RetentionChecker {
                 dialect,
                 session.getDatabase(),
                 SourceChecker.CHECK_STREAM.getOnlyShard(),
-                sampled,
+                CollectionFilter.of(List.of(), List.of("")),
                 null);
         // Before the first deployment, the collections have no post-images.
         aggregate
@@ -205,7 +202,7 @@ final class RetentionChecker {
                 .getDocument("$changeStream")
                 .put("fullDocument", new BsonString("updateLookup"));
         Map<String, WriteRate> rates = new HashMap<>();
-        try (var cursor = new CommandCursor(session, ChangeStreamCommands.getCommandDatabase(dialect, session.getDatabase(), sampled), aggregate)) {
+        try (var cursor = new CommandCursor(session, session.getDatabase(), aggregate)) {
             long startNanos = System.nanoTime();
             while (System.nanoTime() - startNanos < SAMPLE_NANOS && !cursor.isExhausted()) {
                 beforeRead.run();

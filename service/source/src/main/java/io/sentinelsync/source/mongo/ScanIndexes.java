@@ -1,8 +1,8 @@
 package io.sentinelsync.source.mongo;
-import io.sentinelsync.core.CollectionNames;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -40,7 +40,8 @@ final class ScanIndexes {
 
     private static Set<String> listIndexedFields(PinnedSession session, String collection) {
         var command = new BsonDocument("listIndexes", new BsonString(CollectionNames.getLocalName(collection)));
-        return CommandCursor.readAll(session, CollectionNames.getDatabase(collection, session.getDatabase()), command).stream()
+        return CommandCursor.readAll(session, CollectionNames.getDatabase(collection, session.getDatabase()), command)
+                .stream()
                 .map(RawBson::wrapDocument)
                 .filter(index -> !index.containsKey("partialFilterExpression") && !index.containsKey("hidden"))
                 .map(index -> List.copyOf(index.getDocument("key").keySet()))

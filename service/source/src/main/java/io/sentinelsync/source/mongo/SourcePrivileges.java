@@ -1,5 +1,4 @@
 package io.sentinelsync.source.mongo;
-import java.util.Set;
 
 import com.google.common.collect.ImmutableList;
 import io.sentinelsync.core.Json;
@@ -7,6 +6,7 @@ import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.util.List;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -77,7 +77,9 @@ final class SourcePrivileges {
             throw new SourceException(
                     SourceError.SOURCE_ACCESS_DENIED,
                     "Rules that read databases=%s need one change stream of the whole deployment. %s"
-                            .formatted(otherDatabases, error.toFinding("permissions").message()),
+                            .formatted(
+                                    otherDatabases,
+                                    error.toFinding("permissions").message()),
                     "in the user's database, run db.grantRolesToUser(USER, [{role: \"readAnyDatabase\", db: \"admin\"}]).",
                     error.getCause());
         }

@@ -86,7 +86,9 @@ class OtherDatabasesIT extends MongoSourceFixture {
                 "{renameCollection: '%1$s.parts', to: '%1$s.orders', dropTarget: true}".formatted(database));
         List<ChangeEvent> wide = readEvents(filter);
 
-        assertThat(readEvents(FILTER)).startsWith(wide.toArray(ChangeEvent[]::new)).hasSize(4);
+        assertThat(readEvents(FILTER))
+                .startsWith(wide.toArray(ChangeEvent[]::new))
+                .hasSize(4);
         startToken = ((SentinelChange) wide.get(2)).token();
         assertThat(describeEvents(FILTER)).containsExactly("sentinel", "sentinel");
     }
@@ -100,8 +102,10 @@ class OtherDatabasesIT extends MongoSourceFixture {
                 List.of("parts", secondPrefix + "parts"),
                 List.of(),
                 Map.of(
-                        "parts", BsonDocument.parse("{state: {$eq: 'old'}}"),
-                        secondPrefix + "parts", BsonDocument.parse("{state: {$eq: 'new'}}")));
+                        "parts",
+                        BsonDocument.parse("{state: {$eq: 'old'}}"),
+                        secondPrefix + "parts",
+                        BsonDocument.parse("{state: {$eq: 'new'}}")));
 
         assertThat(readEvents(filtered).subList(0, 3))
                 .map(event -> ((DocumentChange) event).document() != null)
@@ -139,7 +143,9 @@ class OtherDatabasesIT extends MongoSourceFixture {
     }
 
     private List<String> describeEvents(CollectionFilter selection) {
-        return readEvents(selection).stream().map(OtherDatabasesIT::describeEvent).toList();
+        return readEvents(selection).stream()
+                .map(OtherDatabasesIT::describeEvent)
+                .toList();
     }
 
     /** Bumps the sentinel, and returns the events from {@link #startToken} through that bump. */
@@ -151,7 +157,8 @@ class OtherDatabasesIT extends MongoSourceFixture {
             pollInSameThread().until(() -> {
                 events.addAll(cursor.fetchBatch());
                 return events.stream()
-                        .anyMatch(event -> event instanceof SentinelChange bump && lastSentinel.equals(bump.document()));
+                        .anyMatch(
+                                event -> event instanceof SentinelChange bump && lastSentinel.equals(bump.document()));
             });
         }
         return events;
@@ -161,6 +168,8 @@ class OtherDatabasesIT extends MongoSourceFixture {
         if (event instanceof DocumentChange change) {
             return change.collection();
         }
-        return event instanceof Discontinuity discontinuity ? discontinuity.collections().toString() : "sentinel";
+        return event instanceof Discontinuity discontinuity
+                ? discontinuity.collections().toString()
+                : "sentinel";
     }
 }

@@ -83,7 +83,8 @@ class SeveralDatabasesIT {
         sharded.runAdminCommand("{enableSharding: 'erp', primaryShard: 'shard1'}");
 
         runScenario(sharded.createServiceUser(APP), () -> {
-            for (String role : List.of("{role: 'read', db: 'erp'}, {role: 'dbAdmin', db: 'erp'}", "'readAnyDatabase'")) {
+            for (String role :
+                    List.of("{role: 'read', db: 'erp'}, {role: 'dbAdmin', db: 'erp'}", "'readAnyDatabase'")) {
                 assertThatThrownBy(() -> cluster.deployAndWait(FieldOpsExample.readRules() + ERP_STREAM))
                         .hasMessageContaining("readAnyDatabase");
                 sharded.runAdminCommand("{grantRolesToUser: 'app', roles: [%s]}".formatted(role));
@@ -102,7 +103,8 @@ class SeveralDatabasesIT {
             for (String database : List.of(APP, ERP, STAGING)) {
                 getCollection(database, "parts").insertOne(createPart(database, "moved"));
                 if (!database.equals(APP)) {
-                    getCollection(database, SentinelStore.COLLECTION).insertOne(BsonDocument.parse("{_id: 'sentinel'}"));
+                    getCollection(database, SentinelStore.COLLECTION)
+                            .insertOne(BsonDocument.parse("{_id: 'sentinel'}"));
                 }
             }
             String rules = FieldOpsExample.readRules();
@@ -128,7 +130,8 @@ class SeveralDatabasesIT {
             }
         });
         checkConfirmations(syncClient);
-        // The nodes have different roles, so two of them include a reader and usually the writer or the stream's leader.
+        // The nodes have different roles, so two of them include a reader and usually the writer or the stream's
+        // leader.
         for (var node : cluster.getDescriptor().nodes().subList(1, 3)) {
             cluster.killNode(node.id());
             checkConfirmations(syncClient);
@@ -145,13 +148,18 @@ class SeveralDatabasesIT {
     /** Each confirmation must show whole transactions, and all that committed before its edit. */
     private void checkConfirmations(SdkClient syncClient) {
         long expectedCount = transactionCount.get() + 20;
-        await().atMost(TIMEOUT).pollInSameThread().pollInterval(Duration.ofMillis(1)).until(() -> {
-            long committedCount = transactionCount.get();
-            FieldOpsExample.confirmNotesEdit(syncClient, UUID.randomUUID().toString());
-            assertThat(syncClient.queryValues(TOTALS)).containsExactly("2 0");
-            assertThat(Long.parseLong(syncClient.queryValues(ERP_STOCK).get(0))).isGreaterThanOrEqualTo(committedCount);
-            return committedCount >= expectedCount;
-        });
+        await().atMost(TIMEOUT)
+                .pollInSameThread()
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> {
+                    long committedCount = transactionCount.get();
+                    FieldOpsExample.confirmNotesEdit(
+                            syncClient, UUID.randomUUID().toString());
+                    assertThat(syncClient.queryValues(TOTALS)).containsExactly("2 0");
+                    assertThat(Long.parseLong(syncClient.queryValues(ERP_STOCK).get(0)))
+                            .isGreaterThanOrEqualTo(committedCount);
+                    return committedCount >= expectedCount;
+                });
     }
 
     /** The source reports the drop in order, so it is replicated like that of any collection. */
@@ -160,7 +168,9 @@ class SeveralDatabasesIT {
         syncClient.waitForValues("SELECT id FROM parts WHERE name = 'moved'", APP);
 
         getCollection(ERP, "parts")
-                .insertMany(IntStream.range(0, 100).mapToObj(id -> createPart("new-" + id, "new")).toList());
+                .insertMany(IntStream.range(0, 100)
+                        .mapToObj(id -> createPart("new-" + id, "new"))
+                        .toList());
         syncClient.waitForValues("SELECT count(*) FROM parts WHERE name = 'new'", "100");
     }
 
@@ -168,7 +178,8 @@ class SeveralDatabasesIT {
     private void dropSourceDatabase(SdkClient syncClient) {
         application.getDatabase(APP).drop();
 
-        await().atMost(TIMEOUT).until(() -> readStream().path("reasonCode").asText().equals("SOURCE_EMPTY"));
+        await().atMost(TIMEOUT)
+                .until(() -> readStream().path("reasonCode").asText().equals("SOURCE_EMPTY"));
         assertThat(syncClient.queryValues("SELECT count(*) FROM work_orders")).containsExactly("2");
     }
 
@@ -191,7 +202,8 @@ class SeveralDatabasesIT {
         }
     }
 
-    private void incrementField(ClientSession session, String database, String collection, String id, String increment) {
+    private void incrementField(
+            ClientSession session, String database, String collection, String id, String increment) {
         getCollection(database, collection)
                 .updateOne(
                         session,
