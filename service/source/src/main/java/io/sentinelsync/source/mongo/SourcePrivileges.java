@@ -80,7 +80,7 @@ final class SourcePrivileges {
                             .formatted(
                                     otherDatabases,
                                     error.toFinding("permissions").message()),
-                    "in the user's database, run db.grantRolesToUser(USER, [{role: \"readAnyDatabase\", db: \"admin\"}]).",
+                    "in the user's database, run db.grantRolesToUser(USER, [{role: \"readAnyDatabase\", db: \"admin\"}]). A mongos can take 30 s to apply that.",
                     error.getCause());
         }
     }

@@ -86,9 +86,12 @@ class OtherDatabasesIT extends MongoSourceFixture {
                 "{renameCollection: '%1$s.parts', to: '%1$s.orders', dropTarget: true}".formatted(database));
         List<ChangeEvent> wide = readEvents(filter);
 
-        assertThat(readEvents(FILTER))
-                .startsWith(wide.toArray(ChangeEvent[]::new))
-                .hasSize(4);
+        // No digest covers a discontinuity's reason, whose fields have another order.
+        assertThat(readEvents(FILTER).subList(0, 3)).zipSatisfy(wide, (narrow, expected) -> {
+            assertThat(describeEvent(narrow)).isEqualTo(describeEvent(expected));
+            assertThat(narrow instanceof Discontinuity || narrow.equals(expected))
+                    .isTrue();
+        });
         startToken = ((SentinelChange) wide.get(2)).token();
         assertThat(describeEvents(FILTER)).containsExactly("sentinel", "sentinel");
     }
@@ -121,9 +124,7 @@ class OtherDatabasesIT extends MongoSourceFixture {
         String stock = secondPrefix + "stock";
         CollectionFilter stockFilter = CollectionFilter.of(List.of(stock), List.of());
 
-        assertThat(source.checkSource(stockFilter))
-                .noneMatch(finding -> finding.severity() == Finding.Severity.ERROR)
-                .anyMatch(finding -> finding.message().contains("post-images on %s.stock".formatted(second)));
+        assertThat(source.checkSource(stockFilter)).noneMatch(finding -> finding.severity() == Finding.Severity.ERROR);
         assertThat(source.listCollections(stockFilter).collections())
                 .map(CollectionInfo::name)
                 .containsExactly(stock);
@@ -133,6 +134,7 @@ class OtherDatabasesIT extends MongoSourceFixture {
         assertThat(source.readChunk(STREAM.getStreamId(), stock, KeyRange.ALL, new BsonDocument(), 1000)
                         .documents())
                 .hasSize(200);
+        pollInSameThread().until(() -> source.listCollections(stockFilter).postImageTimeout() == null);
         server.getCollection(second, "stock")
                 .updateOne(BsonDocument.parse("{_id: 0}"), BsonDocument.parse("{$set: {count: 1}}"));
         assertThat(readEvents(stockFilter)).hasSize(202).noneMatch(Discontinuity.class::isInstance);

@@ -87,7 +87,8 @@ class SeveralDatabasesIT {
                     List.of("{role: 'read', db: 'erp'}, {role: 'dbAdmin', db: 'erp'}", "'readAnyDatabase'")) {
                 assertThatThrownBy(() -> cluster.deployAndWait(FieldOpsExample.readRules() + ERP_STREAM))
                         .hasMessageContaining("readAnyDatabase");
-                sharded.runAdminCommand("{grantRolesToUser: 'app', roles: [%s]}".formatted(role));
+                // Another mongos would apply the grant only after it has refreshed its cache of users.
+                sharded.getRouters().get(1).runAdminCommand("{grantRolesToUser: 'app', roles: [%s]}".formatted(role));
             }
         });
     }
