@@ -7,7 +7,10 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import io.sentinelsync.core.Futures;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -40,6 +43,9 @@ public final class RoundRunner {
         <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> wait);
     }
 
+    /** A source reads the collections of one query in sequence, so a round divides them among this many; see journal/rounds.md. */
+    public static final int PARALLEL_QUERY_COUNT = 8;
+
     private final Multiset<String> overdueCollections = ConcurrentHashMultiset.create();
     private final AtomicInteger overdueListingCount = new AtomicInteger();
 
@@ -54,7 +60,11 @@ public final class RoundRunner {
         SetMultimap<String, DocumentKey> keys = TreeMultimap.create();
         readable.forEach(expectation -> expectation.getKeys().forEach(keys::put));
         List<CompletableFuture<SetMultimap<String, DocumentKey>>> queries = new ArrayList<>();
-        for (List<String> collections : Iterables.partition(keys.keySet(), reads.getMaxCollectionsPerQuery())) {
+        int collectionsPerQuery = Ints.constrainToRange(
+                IntMath.divide(keys.keySet().size(), PARALLEL_QUERY_COUNT, RoundingMode.CEILING),
+                1,
+                reads.getMaxCollectionsPerQuery());
+        for (List<String> collections : Iterables.partition(keys.keySet(), collectionsPerQuery)) {
             queries.add(limitWait(
                             reads.findKeys(Multimaps.filterKeys(keys, Set.copyOf(collections)::contains)),
                             reads,

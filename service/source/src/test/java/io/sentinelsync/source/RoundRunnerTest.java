@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,15 +28,17 @@ class RoundRunnerTest {
         final Map<String, CompletableFuture<SetMultimap<String, DocumentKey>>> queries = new LinkedHashMap<>();
         final CompletableFuture<Map<String, String>> listing = new CompletableFuture<>();
         final List<CompletableFuture<?>> waits = new ArrayList<>();
+        final List<Integer> querySizes = new ArrayList<>();
         boolean isListingStarted;
 
         @Override
         public int getMaxCollectionsPerQuery() {
-            return 1;
+            return 25;
         }
 
         @Override
         public CompletableFuture<SetMultimap<String, DocumentKey>> findKeys(SetMultimap<String, DocumentKey> keys) {
+            querySizes.add(keys.keySet().size());
             return queries.computeIfAbsent(keys.keySet().iterator().next(), name -> new CompletableFuture<>());
         }
 
@@ -73,6 +76,19 @@ class RoundRunnerTest {
         reads.listing.complete(LISTING);
 
         assertThat(result).isCompletedWithValue(createResult(Set.of(ORDERS.getHash(), PARTS.getHash())));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 7, 1", "16, 8, 2", "200, 8, 25", "300, 12, 25"})
+    void dividesCollectionsAmongParallelQueries(int collectionCount, int queryCount, int collectionsPerQuery) {
+        List<CatalogExpectation> expectations = IntStream.range(0, collectionCount)
+                .mapToObj(index -> createExpectation("orders_" + index))
+                .toList();
+
+        assertThat(runner.startRound(new RoundRequest(expectations, List.of()), reads, "connection"))
+                .isNotDone();
+
+        assertThat(reads.querySizes).hasSize(queryCount).containsOnly(collectionsPerQuery);
     }
 
     @Test

@@ -144,7 +144,7 @@ final class CatalogChecker {
         private final Supplier<PinnedSession> sessions;
         private final ServerAddress server;
         private final WriteConnection connection;
-        private boolean hasKeyQuery;
+        private int keyQueryCount;
 
         RoundReads(RoundRequest request, ServerAddress server) {
             this.request = request;
@@ -158,11 +158,10 @@ final class CatalogChecker {
             return keyLookup.getMaxCollectionsPerQuery();
         }
 
-        /** Like that of a check, the first query does not queue behind slow ones. */
+        /** The first queries do not queue behind the slow ones of other rounds and checks. */
         @Override
         public CompletableFuture<SetMultimap<String, DocumentKey>> findKeys(SetMultimap<String, DocumentKey> keys) {
-            Executor executor = hasKeyQuery ? keyExecutor : listingExecutor;
-            hasKeyQuery = true;
+            Executor executor = keyQueryCount++ < RoundRunner.PARALLEL_QUERY_COUNT ? listingExecutor : keyExecutor;
             return startRead(
                     executor, sessions, session -> keyLookup.findKeys(session, clients.getBaseTimeout(), keys));
         }
