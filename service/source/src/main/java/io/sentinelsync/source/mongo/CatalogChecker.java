@@ -21,11 +21,13 @@ import io.sentinelsync.source.RoundRequest;
 import io.sentinelsync.source.RoundRunner;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,7 +37,7 @@ import java.util.function.Supplier;
 
 /** The reads that precede answers on Azure DocumentDB: the sentinel writer's rounds, and the checks of single streams. Thread-safe. */
 final class CatalogChecker {
-    /** Each of a round's two steps may take this fraction of the operation timeout, which is 100 ms by default. */
+    /** Each of a round's two steps may take this fraction of the operation timeout, which is 100 ms by default, beyond a stall of the source. */
     private static final int DEADLINES_PER_TIMEOUT = 10;
 
     /** Differs from every identity that a stream has recorded. */
@@ -144,6 +146,7 @@ final class CatalogChecker {
         private final Supplier<PinnedSession> sessions;
         private final ServerAddress server;
         private final WriteConnection connection;
+        private final RoundDeadline deadline;
         private int keyQueryCount;
 
         RoundReads(RoundRequest request, ServerAddress server) {
@@ -151,6 +154,15 @@ final class CatalogChecker {
             this.server = server;
             sessions = () -> clients.openBoundWriteSession(server);
             connection = clients.describeWriteConnection(server);
+            Duration timeout = clients.getBaseTimeout();
+            // The probe uses another client, because a new socket of the writes' client would invalidate the round.
+            deadline = new RoundDeadline(
+                    CompletableFuture.delayedExecutor(
+                            timeout.toNanos() / DEADLINES_PER_TIMEOUT / 2, NANOSECONDS, Runnable::run),
+                    () -> startRead(
+                            listingExecutor,
+                            () -> clients.openBoundSession(server, timeout),
+                            session -> Optional.ofNullable(SentinelCollection.readSentinel(session))));
         }
 
         @Override
@@ -181,7 +193,7 @@ final class CatalogChecker {
 
         @Override
         public <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> wait) {
-            return wait.orTimeout(clients.getBaseTimeout().toNanos() / DEADLINES_PER_TIMEOUT, NANOSECONDS);
+            return deadline.applyTo(wait);
         }
 
         /** A prefix selects no view, so the result has only those views that a stream names. */

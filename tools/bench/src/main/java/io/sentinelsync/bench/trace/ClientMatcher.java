@@ -19,8 +19,8 @@ import java.util.Set;
  * time. A trace lacks the time in which its client was reconnecting, and a request through a failed node has none.
  */
 final class ClientMatcher {
-    /** The clocks of two processes on one machine differ by less. */
-    private static final long MAX_CLOCK_ERROR_MICROS = 2000;
+    /** {@link ClockMap} errs by half the difference between a request's and a response's transit, which load makes unequal. */
+    private static final long MAX_CLOCK_ERROR_MICROS = 50_000;
 
     private record Match(ClientConfirmation client, ConfirmationTrace trace) {
         double getClientMillis() {
@@ -47,7 +47,8 @@ final class ClientMatcher {
                         tracesByUser.get(userKey).stream()
                                 .filter(trace ->
                                         trace.getStartMicros() >= minMicros && trace.getStartMicros() <= maxMicros)
-                                .min(Comparator.comparingLong(ConfirmationTrace::getStartMicros))
+                                .min(Comparator.comparingLong(
+                                        trace -> Math.abs(trace.getStartMicros() - client.startMicros())))
                                 .orElseGet(() -> ConfirmationTrace.createEmpty(userKey, client.startMicros()))));
             }
         }
