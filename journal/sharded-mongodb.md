@@ -72,10 +72,36 @@ Refusing the whole chunk would be simpler, but would never get past the head of 
 Mongos lists each source shard's reply, but the Java driver discards the reply of a command that exceeded `maxTimeMS`. Without that limit, mongos names a source shard that has no primary after 15 s.
 So each node runs a probe with a long timeout every 3 s. `connPoolStats` would name it at once, but needs a further privilege.
 
-## What remains undetected
+## A delete that arrives after a later insert
 
-A delete and a later insert of the same `_id` under another shard key, outside a transaction and without a shared cluster time, can arrive reversed. A stream that had the earlier document sees a
-repeated insert and scans the collection. If the rules excluded that document, the stream lacks the new one until its next write. Detecting it in the cursor would need every recent insert in memory, and tokens that reach back over them.
+One client deletes a document, and another then inserts its `_id` under another shard key. Without a shared cluster time, mongos can deliver the insert first. A stream that had the earlier document saw a
+repeated insert and scanned the collection. If the rules excluded that document, the delete silently removed the new one. On 7.0 and 8.0, a test gets that order within a second, if no cursor is open to pass
+cluster times between the source shards.
+
+Only a delete can leave a lasting error: the last event of every earlier document is its delete, so whatever else arrives late is followed by one. If the rules exclude the new document, the same delete is harmless. The cursor
+knows no rules, so it treats both cases alike.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| The index holds a hash of the shard key, and the stream ignores a delete for another key | A new field in spools, chunks and every index record. Scans would need each collection's shard key, which `listCollections` lacks and which a refinement changes. A late update of the earlier document would still replace the hash | Not built |
+| Verify each delete by a read | A query on every source shard for each delete. The result depends on the time of the read, so two cursors would differ (A4) | Not built |
+| Hold each insert until a listing, like a transaction | One more bump for every confirmation | Not built |
+| **The cursor remembers the recent inserts, and turns a delete for another key into a scan** | About 32 bytes for each insert of the last two or three bumps. A resume reads those bumps again | Chosen: `RecentInserts` |
+
+We had dismissed the last option, because it needs a bound on "recent" and tokens that reach back. Both already existed for transactions. The listing after a bump visits every source shard, so the bump that carries it follows every
+delete that preceded an insert before the first bump. No stored format changes, and a replica set runs none of the code.
+
+Moving a transaction's events to its first interval can cause the same reversal: its insert overtakes a delete that mongos had delivered first. `TransactionAssembler` marks that insert.
+
+A scan is expensive, but the case needs two clients and a few milliseconds, and the stream already scanned if it had the earlier document. Dropping the delete instead would be wrong after a late update. Three rare patterns cause a needless scan:
+
+- An insert lacks a field of the shard key, an update sets it, and a delete follows within those bumps.
+- One transaction moves a document to another source shard and then deletes it.
+- An interval has over 524,288 inserts, which takes an outage of the sentinel writer, and a delete in one of the further inserts' sharded collections. Without the limit, memory would grow with the outage.
+
+Between the late events, a checkpoint can show the earlier document once more. It confirms neither write, because a request after the insert also follows the delete.
+
+The seeded model, without shared cluster times, loses a document within 20 seeds if the marks are removed, and none in 500 seeds with them.
 
 ## Measurements
 

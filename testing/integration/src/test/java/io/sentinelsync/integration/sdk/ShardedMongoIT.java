@@ -8,13 +8,16 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
+import io.sentinelsync.localcluster.TokenIssuer;
 import io.sentinelsync.source.MongoServer;
 import io.sentinelsync.source.ShardedMongo;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -24,6 +27,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -110,6 +114,49 @@ class ShardedMongoIT {
                                 .map(part -> part.getString("_id").getValue() + " "
                                         + part.getNumber("stock_count").intValue()));
             }
+        }
+    }
+
+    /** While no node runs, no cursor passes cluster times between the source shards, so mongos reverses most pairs of writes. */
+    @Test
+    void keepsDocumentsWhoseInsertArrivesBeforeDeleteOfExcludedOne(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        source = ShardedMongo.start(directory.resolve("source"), 1, 1);
+        source.createDatabase(DATABASE);
+        MongoCollection<BsonDocument> parts = source.createShardedCollection(DATABASE, "parts", "region");
+        List<BsonDocument> excluded = IntStream.range(0, PART_COUNT)
+                .mapToObj(id -> BsonDocument.parse("{_id: 'part-%d', region: 1}".formatted(id)))
+                .toList();
+        parts.insertMany(excluded);
+        cluster = LocalCluster.start(new LocalClusterSettings(directory.resolve("cluster"))
+                .setNodeCount(1)
+                .setSourceUri(source.createServiceUser(DATABASE))
+                .setDatabase(DATABASE));
+        cluster.deployAndWait(
+                "{config: {edition: 3}, streams: {rows: {auto_subscribe: true, query: 'SELECT _id AS id FROM parts WHERE region = 0'}}}");
+        var node = cluster.getDescriptor().nodes().get(0);
+
+        cluster.stopNode(node.id());
+        for (BsonDocument part : excluded) {
+            // These writes put the cluster time of shard1 ahead of shard0's.
+            parts.updateMany(BsonDocument.parse("{region: 1}"), BsonDocument.parse("{$inc: {version: 1}}"));
+            parts.deleteOne(part);
+            source.getRouters()
+                    .get(1)
+                    .getCollection(DATABASE, "parts")
+                    .insertOne(part.clone().append("region", new BsonInt32(0)));
+        }
+        cluster.startNode(node.id());
+
+        String token = new TokenIssuer(cluster.getDescriptor().signingKey())
+                .issueToken("ana", "default", Map.of(), TokenIssuer.DEFAULT_LIFETIME);
+        try (SdkClient syncClient = SdkClient.start(
+                Files.createDirectory(directory.resolve("client")),
+                node.syncUrl(),
+                token,
+                "",
+                SdkClient.Options.HTTP)) {
+            syncClient.waitForValues("SELECT count(*) FROM parts", String.valueOf(PART_COUNT));
         }
     }
 
