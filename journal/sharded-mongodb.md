@@ -76,7 +76,7 @@ So each node runs a probe with a long timeout every 3 s. `connPoolStats` would n
 
 One client deletes a document, and another then inserts its `_id` under another shard key. Without a shared cluster time, mongos can deliver the insert first. A stream that had the earlier document saw a
 repeated insert and scanned the collection. If the rules excluded that document, the delete silently removed the new one. On 7.0 and 8.0, a test gets that order within a second, if no cursor is open to pass
-cluster times between the source shards.
+cluster times between the source shards. On a running node, a real client then lacked 8 of 8 such documents.
 
 Only a delete can leave a lasting error: the last event of every earlier document is its delete, so whatever else arrives late is followed by one. If the rules exclude the new document, the same delete is harmless. The cursor
 knows no rules, so it treats both cases alike.
@@ -102,6 +102,17 @@ A scan is expensive, but the case needs two clients and a few milliseconds, and 
 Between the late events, a checkpoint can show the earlier document once more. It confirms neither write, because a request after the insert also follows the delete.
 
 The seeded model, without shared cluster times, loses a document within 20 seeds if the marks are removed, and none in 500 seeds with them.
+
+## Faults on real clusters
+
+`bench` ran `full-writes.yaml` at about 900 writes/s for 75 s through two mongos, while it crashed the sentinel writer, the stream's leader and the readers, and then paused the writer. The source shards and the config server had three members each.
+
+| Source | Further faults | Violations | Re-snapshots |
+|---|---|---|---|
+| 7.0.34 | Four times, a packet filter cut off one mongos with a source shard's primary, which still reported itself writable 3 s after its successor's election | 0 | 0 |
+| 8.0.23, `readPreference=secondaryPreferred` | Two elections, and `reshardCollection` | 0 | 1 scan, of the resharded collection |
+
+The runs say nothing about time. Everything shared eight cores with other work, a node took up to 20 s to restart, and so the crashes overlapped: the longest confirmations took 37 and 68 s.
 
 ## Measurements
 

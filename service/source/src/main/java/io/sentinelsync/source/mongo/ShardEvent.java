@@ -133,7 +133,12 @@ record ShardEvent(
     /** Returns whether the key of a document write has a field besides {@code _id}. */
     boolean hasShardKey() {
         BsonScanner field = RawBson.scanDocument(requireNonNull(documentKey));
-        return field.nextElement() && field.nextElement();
+        while (field.nextElement()) {
+            if (!field.hasName("_id")) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the fields of {@link #documentKey} by their paths. */

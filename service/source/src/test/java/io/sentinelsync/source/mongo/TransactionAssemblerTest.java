@@ -321,7 +321,7 @@ class TransactionAssemblerTest {
      */
     private static void checkDeletes(ShardedOplogModel model, List<Bytes> events) {
         List<Entry> log = model.mergeLogs();
-        Map<Commit, Integer> commitIndexes = new IdentityHashMap<>();
+        var commitIndexes = new IdentityHashMap<Commit, Integer>();
         model.commits.forEach(commit -> commitIndexes.put(commit, commitIndexes.size()));
         Map<DocumentKey, Integer> latestIndexes = new HashMap<>();
         Set<DocumentKey> liveIds = new HashSet<>();
