@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,11 +39,14 @@ final class RetentionChecker {
 
     private final PinnedSession session;
     private final SourceDialect dialect;
+    private final CollectionFilter sampled;
     private final Runnable beforeRead;
     private final Supplier<Map<String, WriteRate>> writeRates = Suppliers.memoize(this::measureWriteRates);
 
     /** {@code beforeRead} makes the source deliver its earlier writes. */
-    RetentionChecker(PinnedSession session, SourceDialect dialect, Runnable beforeRead) {
+    RetentionChecker(PinnedSession session, SourceDialect dialect, Set<String> otherDatabases, Runnable beforeRead) {
+        sampled = CollectionFilter.unite(List.of(
+                CollectionFilter.of(List.of(), List.of("")), CollectionFilter.ofOtherDatabases(otherDatabases)));
         this.beforeRead = beforeRead;
         this.session = session;
         this.dialect = dialect;
@@ -189,11 +193,7 @@ final class RetentionChecker {
     /** Returns the written documents and their bytes per second for each collection, sampled from the change stream. */
     private Map<String, WriteRate> measureWriteRates() {
         BsonDocument aggregate = ChangeStreamCommands.createAggregate(
-                dialect,
-                session.getDatabase(),
-                SourceChecker.CHECK_STREAM.getOnlyShard(),
-                CollectionFilter.of(List.of(), List.of("")),
-                null);
+                dialect, session.getDatabase(), SourceChecker.CHECK_STREAM.getOnlyShard(), sampled, null);
         // Before the first deployment, the collections have no post-images.
         aggregate
                 .getArray("pipeline")
@@ -202,7 +202,8 @@ final class RetentionChecker {
                 .getDocument("$changeStream")
                 .put("fullDocument", new BsonString("updateLookup"));
         Map<String, WriteRate> rates = new HashMap<>();
-        try (var cursor = new CommandCursor(session, session.getDatabase(), aggregate)) {
+        try (var cursor = new CommandCursor(
+                session, ChangeStreamCommands.getCommandDatabase(dialect, session.getDatabase(), sampled), aggregate)) {
             long startNanos = System.nanoTime();
             while (System.nanoTime() - startNanos < SAMPLE_NANOS && !cursor.isExhausted()) {
                 beforeRead.run();

@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
@@ -47,8 +48,9 @@ final class SourceChecker {
                 if (isSharded && !checkSourceShards()) {
                     return;
                 }
-                checkPermissions(entries);
-                var retention = new RetentionChecker(session, dialect, isSharded ? rounds::runRound : () -> {});
+                checkPermissions(entries, filter);
+                var retention = new RetentionChecker(
+                        session, dialect, filter.listOtherDatabases(), isSharded ? rounds::runRound : () -> {});
                 findings.addAll(retention.checkRetention(filter, spoolBytes));
                 findings.add(retention.checkShardCount(
                         filter,
@@ -120,7 +122,7 @@ final class SourceChecker {
             if (catalog.canEnablePostImages(entry)) {
                 addSuccess(
                         "post-images",
-                        "Replication will enable post-images on %s.%s.".formatted(session.getDatabase(), entry.name()));
+                        "Replication will enable post-images on %s.".formatted(catalog.formatNamespace(entry.name())));
             } else {
                 runCheck(
                         entry.hasChangeEvents() && !entry.hasShardKey() ? "post-images" : "collections",
@@ -130,32 +132,31 @@ final class SourceChecker {
         if (findings.size() == findingCount) {
             addSuccess("post-images", "All %d selected collections have post-images.".formatted(entries.size()));
         }
-        entries.stream().filter(Catalog.Entry::hasCollation).forEach(this::checkCollatedKeys);
+        entries.stream()
+                .filter(Catalog.Entry::hasCollation)
+                .forEach(entry -> checkCollatedKeys(catalog.getDatabase(entry.name()), entry));
         for (String name : filter.names()) {
             if (entries.stream().noneMatch(entry -> entry.name().equals(name))) {
                 findings.add(new Finding(
                         "collections",
                         Severity.WARNING,
-                        "The collection %s.%s does not exist.".formatted(session.getDatabase(), name),
+                        "The collection %s does not exist.".formatted(catalog.formatNamespace(name)),
                         "check its spelling in the sync rules. It is replicated once the application creates it."));
             }
         }
     }
 
     /** Warns about text keys unless an index has them in the order of a scan. */
-    private void checkCollatedKeys(Catalog.Entry entry) {
-        var name = new BsonString(entry.name());
+    private void checkCollatedKeys(String database, Catalog.Entry entry) {
+        var name = new BsonString(CollectionNames.getLocalName(entry.name()));
         BsonDocument find = new BsonDocument("find", name);
         find.putAll(BsonDocument.parse("{filter: {$or: [{_id: {$gte: ''}}, {_id: {$gte: {}}}]}, limit: 1}"));
-        boolean hasIndex =
-                CommandCursor.readAll(session, session.getDatabase(), new BsonDocument("listIndexes", name)).stream()
-                        .map(RawBson::wrapDocument)
-                        .anyMatch(
-                                index -> index.getDocument("key").getFirstKey().equals("_id")
-                                        && !index.containsKey("collation")
-                                        && !index.containsKey("clustered"));
-        if (!hasIndex
-                && !CommandCursor.readAll(session, session.getDatabase(), find).isEmpty()) {
+        boolean hasIndex = CommandCursor.readAll(session, database, new BsonDocument("listIndexes", name)).stream()
+                .map(RawBson::wrapDocument)
+                .anyMatch(index -> index.getDocument("key").getFirstKey().equals("_id")
+                        && !index.containsKey("collation")
+                        && !index.containsKey("clustered"));
+        if (!hasIndex && !CommandCursor.readAll(session, database, find).isEmpty()) {
             findings.add(new Finding(
                     "collections",
                     Severity.WARNING,
@@ -165,13 +166,16 @@ final class SourceChecker {
         }
     }
 
-    private void checkPermissions(List<Catalog.Entry> entries) {
+    private void checkPermissions(List<Catalog.Entry> entries, CollectionFilter filter) {
         for (Catalog.Entry entry : entries) {
             runCheck(
                     "collections",
                     () -> source.readChunk(CHECK_STREAM, entry.name(), KeyRange.ALL, new BsonDocument(), 1));
         }
-        source.openCursor(CHECK_STREAM.getOnlyShard(), CollectionFilter.of(List.of(), List.of()), null)
+        source.openCursor(
+                        CHECK_STREAM.getOnlyShard(),
+                        CollectionFilter.ofOtherDatabases(filter.listOtherDatabases()),
+                        null)
                 .close();
         // The counter range is empty, so this bump is authorized but matches nothing.
         source.bumpSentinel(0, 0, 0, new BsonDocument("nonce", new BsonInt64(0)));

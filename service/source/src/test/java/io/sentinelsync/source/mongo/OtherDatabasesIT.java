@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMultiset;
 import io.sentinelsync.source.ChangeCursor;
 import io.sentinelsync.source.ChangeEvent;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
@@ -116,6 +117,41 @@ class OtherDatabasesIT extends MongoSourceFixture {
     }
 
     @Test
+    void dividesDocumentsOfBothDatabasesAmongPartsOfSplitCursor() {
+        for (int id = 0; id < 20; id++) {
+            for (String name : List.of(database, second, third)) {
+                insertDocument(name, "orders", "{_id: %d}".formatted(id));
+                insertDocument(name, "parts", "{_id: %d}".formatted(id));
+            }
+        }
+        bumpSentinel();
+        BsonDocument aggregate =
+                ChangeStreamCommands.createAggregate(SourceDialect.MONGODB, database, STREAM, filter, startToken);
+        aggregate.getDocument("cursor").clear();
+        List<String> names = new ArrayList<>();
+
+        for (int index = 0; index < 2; index++) {
+            BsonDocument part = ChangeStreamCommands.selectPart(aggregate, index, 2);
+            server.getClient()
+                    .getDatabase("admin")
+                    .runCommand(part, BsonDocument.class)
+                    .getDocument("cursor")
+                    .getArray("firstBatch")
+                    .forEach(event -> names.add(event.asDocument()
+                            .getDocument("ns")
+                            .getString("coll")
+                            .getValue()));
+        }
+
+        assertThat(ImmutableMultiset.copyOf(names))
+                .isEqualTo(ImmutableMultiset.<String>builder()
+                        .addCopies("orders", 20)
+                        .addCopies(secondPrefix + "parts", 20)
+                        .addCopies(SentinelStore.COLLECTION, 2)
+                        .build());
+    }
+
+    @Test
     void listsScansAndPreparesCollectionOfSecondDatabase() {
         insertDocument(database, "stock", "{_id: 'own'}");
         for (int id = 0; id < 200; id++) {
@@ -124,7 +160,9 @@ class OtherDatabasesIT extends MongoSourceFixture {
         String stock = secondPrefix + "stock";
         CollectionFilter stockFilter = CollectionFilter.of(List.of(stock), List.of());
 
-        assertThat(source.checkSource(stockFilter)).noneMatch(finding -> finding.severity() == Finding.Severity.ERROR);
+        assertThat(source.checkSource(stockFilter))
+                .noneMatch(finding -> finding.severity() == Finding.Severity.ERROR)
+                .anyMatch(finding -> finding.message().contains("post-images on %s.stock".formatted(second)));
         assertThat(source.listCollections(stockFilter).collections())
                 .map(CollectionInfo::name)
                 .containsExactly(stock);
