@@ -60,6 +60,6 @@ Without priority for the cores, at a load average near 150, the kept code did no
 Shards with a backlog still decompress each block separately.
 
 **No cluster has shown 75,000 writes/s.** With `full-writes.yaml` and four shards, the simulator saturated on the shared machine. At 75,000 its write p99 was 60 s, only half of the writes were offered, and the run ended with
-19,135 violations of `final_convergence`: the clients were at different, old checkpoints when the drain ended. Overload is the likely cause, but that was not verified. At 30,000 its write p99 was 13 s, and there was no violation.
+19,135 violations of `final_convergence`: the clients were at different, old checkpoints when the drain ended. The checker compares each client with the source when `drain_s` ends, even if writes are still queued. A smaller overload with four shards in each of five streams, 120,000 writes and 1,500 clients had 1,500 such violations with a drain of 3 s, and none with 300 s, in which it caught up after 95 s. At 30,000 its write p99 was 13 s, and there was no violation.
 
 The rate at which MongoDB can deliver during [bulk updates](bulk-updates.md) was not measured, and the split cursor still has four parts.

@@ -45,7 +45,23 @@ A shard knows only its own keys: it ignored the load of a collection in which it
 
 The same test found that new clients got no checkpoint after all nodes had restarted during one shard's snapshot. The other shards published, and so deleted their earlier records (S5), including the last common one.
 A stream with one shard lets its members' disks verify the log when it cannot publish. An unverified shard now does the same while another shard scans, and publishes nothing until then. That delays no
-client, because no new checkpoint can become common during the scan. The simulation does not cover this, because it has its own model of `LeaderTerm`.
+client, because no new checkpoint can become common during the scan.
+
+The first version was not simulated, and it reopened counterexample 6: if all members of one shard return from one backup, their disks agree, and clients go back to that shard's old checkpoint.
+
+| An unverified shard, while another scans | Result in the simulation |
+|---|---|
+| Publishes at once | P5: the last common checkpoint is deleted (`findsRecoveryThatIgnoresScanOfSibling`) |
+| Keeps its records whenever its disks agree | P4: a read returns an earlier checkpoint (`findsRecoveryThatIgnoresCheckpointOfSibling`) |
+| Keeps them only if it has also reached the scanning shard's last checkpoint | Chosen. No later checkpoint can have been common, so safety rests only on the scanning shard's log, as with one shard |
+
+`ModelSupervisor` now runs the production `SiblingMonitor`. A shard that was behind when the scan began still deletes its records. So does one whose sibling is stalled instead of scanning:
+all shards stall briefly at a start, and would then let each other skip the verification by a new checkpoint.
+
+## Rules that shards cannot order
+
+The first condition required two queries of one collection with different columns. Two collections under one table alias, or a wildcard with an alias, can also give one client row two versions, and are now refused too.
+An `id` that is not derived from `_id` can collide within one collection. Refusing it would exclude most rules that select a UUID field, and with one shard a snapshot's scan order already decides between such rows.
 
 ## Runs
 
@@ -55,3 +71,14 @@ All ran on one machine of 32 cores with a load average above 100, so the benchma
 - Two of five nodes were killed and removed, so two of four shards lost their logs. The stream was rebuilt with four shards and confirmed above its old checkpoints. It then migrated to 64 shards, with 977 threads on one of the three nodes.
 - `full-writes.yaml` at 0.3 of its rate, with the crash of a shard's leader: one run each for K = 1, 2 and 4 used 2.4, 2.6 and 2.7 cores. Their latencies were dominated by run queues (p50 of 676, 69 and 696 ms before the crash), so they
   say nothing about the wait for the slowest shard or the stall.
+
+Before the release, `random-faults-shards.yaml` ran scaled down on eight shared cores. These runs were invalid for timing too, and none had a violation.
+
+| Source | Seconds | Actions run | Slowest confirmation in the rolling restart |
+|---|---|---|---|
+| Simulator, beside a build on the same cores | 240 | 15 | 44 s |
+| Simulator, same seed, without that build | 200 | 15 | 1.6 s |
+| MongoDB 7, K = 4 in all streams | 180 | 10; the other 5 need the simulator | 5.8 s |
+
+In the first run, shards had no leader for 4 to 9 s while one of three nodes was down. The other two answered each other too late, so the leaders of the metadata and of most shards stepped down repeatedly.
+That probably also explains an earlier 6 s without a leader after a crash, whose logs are gone.

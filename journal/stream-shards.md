@@ -34,7 +34,7 @@ last writes waited for the next keepalive.
 which makes S4 and S5 atomic however many records there are. The leader purges 1,024 per entry behind that bound, and stores how far it has come, so that no range read passes old tombstones.
 
 **S5 costs availability in one case.** If all nodes restart while one shard re-snapshots, the others delete their earlier records, and the stream accepts no client until that snapshot ends. Keeping the records
-when all members' logs agree would not be safe, because all disks can be from one backup.
+whenever all members' logs agree would not be safe, because all disks can be from one backup. [A later change](stream-shard-control.md#a-restart-while-one-shard-scans) keeps them if the log has also reached the scanning shard's checkpoint.
 
 **Rules change when every shard is ready.** A shard defers a change during a background scan. If the others went ahead, no checkpoint would be common until that scan ended. Asking the other leaders
 would take K × K calls per period for as long as the scan lasts, so each shard stores its readiness in the metadata once. That adds up to two supervision periods of 250 ms to a change.
