@@ -12,7 +12,6 @@ import com.mongodb.client.model.Updates;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.control.status.ClusterStatus;
 import io.sentinelsync.core.NodeId;
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.integration.NodeMetrics;
 import io.sentinelsync.localcluster.Descriptors;
 import io.sentinelsync.localcluster.LocalCluster;
@@ -40,8 +39,6 @@ class ScrubberIT {
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         LocalClusterSettings settings = new LocalClusterSettings(directory)
                 .setSourceNodes(1, 1)
-                .setNodeOptions(index ->
-                        LocalClusterSettings.ProcessOptions.ofJvmOptions("-D" + ShardId.TEST_PROPERTY + "=true"))
                 .addConfigEditor(
                         (index, config) -> config.withObjectProperty("source").put("scrub_interval", "1s"));
         try (var cluster = LocalCluster.start(settings);
