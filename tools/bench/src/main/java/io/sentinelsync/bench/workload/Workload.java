@@ -9,7 +9,7 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed and scaled workload file. References between entries are list indexes. See workloads/README.md. */
+/** A parsed and scaled workload file. References between entries are list indexes. See tools/bench/workloads.md. */
 public record Workload(
         String name,
         long seed,
