@@ -365,6 +365,22 @@ class IngestScenarioTest extends ScenarioTestBase {
     }
 
     @Test
+    void keepsWriteRateWhileReaderFailsAndReturns() {
+        stream.getLeader().crashLeader();
+        writeFor(Duration.ofSeconds(100));
+        long steadyRate = spools.get(1).getStatus().bytesPerSecond();
+
+        spools.get(0).crashSpool();
+        assertWriteRateFor(Duration.ofMinutes(2), spools.subList(1, 3), steadyRate);
+        spools.get(0).startSpool();
+        assertWriteRateFor(Duration.ofSeconds(40), spools, steadyRate);
+        spools.get(1).pauseSpool(Duration.ofSeconds(50));
+        assertWriteRateFor(Duration.ofSeconds(100), spools, steadyRate);
+
+        assertThat(spools).allMatch(spool -> spool.getStatus().bytesPerSecond() > steadyRate / 2);
+    }
+
+    @Test
     void staysWithinLimitAndResnapshotsWhenBacklogExceedsIt() {
         spools.forEach(spool -> spool.maxBytes = 20_000);
         stream.getLeader().crashLeader();
@@ -489,6 +505,16 @@ class IngestScenarioTest extends ScenarioTestBase {
         return spools.stream()
                 .filter(spool -> spool.getCursor() != null && spool.getCursor().isOpen())
                 .toList();
+    }
+
+    private void assertWriteRateFor(Duration duration, List<ModelSpool> running, long steadyRate) {
+        for (long second = 0; second < duration.toSeconds(); second++) {
+            writeFor(Duration.ofSeconds(1));
+            assertThat(running)
+                    .extracting(spool -> spool.getStatus().bytesPerSecond())
+                    .as("second=%d of duration=%s, steadyRate=%d", second, duration, steadyRate)
+                    .allMatch(rate -> rate < 2 * steadyRate);
+        }
     }
 
     private void writeFor(Duration duration) {

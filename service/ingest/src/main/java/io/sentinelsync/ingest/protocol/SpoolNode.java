@@ -68,12 +68,6 @@ public final class SpoolNode implements AutoCloseable {
     /** A spool that has stood in for a reader closes its cursor only when both have been live for this long. */
     private static final long STAND_IN_NANOS = SECONDS.toNanos(3);
 
-    /** The weight of the latest second in the write rate. */
-    private static final double RATE_WEIGHT = 0.1;
-
-    /** The catch-up after a start has ended once the spool has been current at this many consecutive syncs. */
-    private static final int CURRENT_SYNC_COUNT = 3;
-
     /**
      * A stream can commit a position after it has reported that it needs no events, so that report expires. The timeout is
      * shorter than the 30 s for which the spool keeps every segment.
@@ -94,6 +88,7 @@ public final class SpoolNode implements AutoCloseable {
     private final AtomicBoolean isReplyTimerRunning = new AtomicBoolean();
     private final SegmentCopier copier;
     private final SourceReader reader;
+    private final WriteRate writeRate;
     private final Map<ShardId, PositionReport> positionReports = new ConcurrentHashMap<>();
     private volatile Map<StreamId, StreamFilter> streamFilters;
     private volatile @Nullable String diskProblem;
@@ -101,7 +96,6 @@ public final class SpoolNode implements AutoCloseable {
     private volatile HeldEvents heldEvents;
     private volatile long sourceCounter;
     private volatile long recordedAtNanos;
-    private volatile double bytesPerSecond;
     private volatile boolean isClosed;
 
     @GuardedBy("this")
@@ -109,10 +103,6 @@ public final class SpoolNode implements AutoCloseable {
 
     // Confined to the purge task.
     private final Queue<Long> recentCounters = EvictingQueue.create(SETTLING_PURGE_COUNT);
-
-    // Confined to the sync task.
-    private long lastSyncNanos;
-    private int currentSyncCount;
 
     /** Starts the node's tasks. {@code maxBytes} returns the present limit of the spool's size. */
     public SpoolNode(
@@ -146,7 +136,7 @@ public final class SpoolNode implements AutoCloseable {
                 this::announceEvents);
         heldEvents = spool.getHeldEvents();
         recentCounters.add(0L);
-        lastSyncNanos = environment.getNanos();
+        writeRate = new WriteRate(environment.getNanos());
         status = buildStatus(maxBytes.getAsLong());
         superviseReader();
         repeatTask(SHORT_PERIOD_NANOS, () -> {
@@ -375,21 +365,11 @@ public final class SpoolNode implements AutoCloseable {
     }
 
     private void syncSegments() {
-        long nowNanos = environment.getNanos();
-        long writtenBytes = spool.syncSegments();
-        if (writtenBytes > 0) {
+        Spool.SyncedBytes synced = spool.syncSegments(writeRate.getMinCounter());
+        if (synced.total() > 0) {
             diskProblem = null;
         }
-        double rate = writtenBytes * 1e9 / (nowNanos - lastSyncNanos);
-        if (currentSyncCount < CURRENT_SYNC_COUNT) {
-            // The catch-up is far faster than the source's writes, so it must not enter the average.
-            boolean isCurrent = copier.hasCopiedAll() && peers.getLagNanos(spool.getLastCounter()) < LONG_PERIOD_NANOS;
-            currentSyncCount = isCurrent ? currentSyncCount + 1 : 0;
-            bytesPerSecond = isCurrent ? 0 : rate;
-        } else {
-            bytesPerSecond = bytesPerSecond == 0 ? rate : bytesPerSecond + RATE_WEIGHT * (rate - bytesPerSecond);
-        }
-        lastSyncNanos = nowNanos;
+        writeRate.addSample(synced.recent(), peers.getHighestCounter(), sourceCounter, environment.getNanos());
     }
 
     private void purgeSegments() {
@@ -402,6 +382,7 @@ public final class SpoolNode implements AutoCloseable {
     private SpoolStatus buildStatus(long limit) {
         long lastCounter = spool.getLastCounter();
         RangeSet<Long> held = spool.getHeldCounters();
+        double bytesPerSecond = writeRate.getBytesPerSecond();
         List<SpoolStatus.Backlog> backlogs = new ArrayList<>();
         for (ShardId shardId : listShardIds()) {
             long counter = getStreamCounter(shardId);

@@ -87,11 +87,14 @@ final class SpoolPeers {
         return remainder;
     }
 
+    /** Returns 0 if no peer that has answered recently knows its position. */
+    long getHighestCounter() {
+        return listPeers().stream().mapToLong(peer -> peer.state().getCounter()).reduce(0, Math::max);
+    }
+
     /** Must be called periodically with the highest counter that this node has seen in the source. */
     synchronized void recordHead(long localCounter) {
-        long counter = listPeers().stream()
-                .mapToLong(peer -> peer.state().getCounter())
-                .reduce(localCounter, Math::max);
+        long counter = Math.max(localCounter, getHighestCounter());
         // A restore from backup lowers the head.
         knownSinceNanosByCounter.tailMap(counter, false).clear();
         knownSinceNanosByCounter.putIfAbsent(counter, environment.getNanos());

@@ -36,6 +36,9 @@ public final class Segment {
     @GuardedBy("this")
     private long unflushedBytes;
 
+    /** Confined to the thread that syncs the spool. */
+    private long syncedCounter;
+
     Segment(SegmentHeader header, SegmentFile file) {
         this.header = header;
         this.file = file;
@@ -60,6 +63,13 @@ public final class Segment {
 
     public long getLastStoredCounter() {
         return Math.max(getFirstCounter(), file.getLastBlock().lastCounter());
+    }
+
+    /** Returns {@link #getLastStoredCounter} as of the previous call, or the first counter. */
+    long advanceSyncedCounter() {
+        long previous = Math.max(syncedCounter, getFirstCounter());
+        syncedCounter = getLastStoredCounter();
+        return previous;
     }
 
     /** Returns some events from {@code eventIndex} on, or none if this copy of the segment has no such event. */

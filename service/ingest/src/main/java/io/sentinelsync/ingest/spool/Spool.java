@@ -42,6 +42,9 @@ public final class Spool {
             CollectionFilter coverage,
             @Nullable Segment segment) {}
 
+    /** {@code recent} has only the blocks that follow the sentinel event with a given counter, or a later one. */
+    public record SyncedBytes(long total, long recent) {}
+
     private final SpoolDisk disk;
     private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
     private final Queue<Segment> segmentsInMemory = new ConcurrentLinkedQueue<>();
@@ -165,10 +168,16 @@ public final class Spool {
      * Makes written blocks durable, and returns their size. Nothing waits for that. It bounds the loss in a power failure,
      * and keeps the kernel from writing so much at once that Raft's logs must wait.
      */
-    public long syncSegments() {
-        return segments.values().stream()
-                .mapToLong(segment -> segment.getFile().syncFile())
-                .sum();
+    public SyncedBytes syncSegments(long minRecentCounter) {
+        long totalBytes = 0;
+        long recentBytes = 0;
+        for (Segment segment : segments.values()) {
+            boolean isRecent = segment.advanceSyncedCounter() >= minRecentCounter;
+            long byteCount = segment.getFile().syncFile();
+            totalBytes += byteCount;
+            recentBytes += isRecent ? byteCount : 0;
+        }
+        return new SyncedBytes(totalBytes, recentBytes);
     }
 
     /**
