@@ -90,6 +90,12 @@ groups:
     for: 30s
     labels: {severity: warning}
     annotations: {summary: A node does not answer heartbeats}
+  - alert: NodeSlow
+    # A node that has recovered keeps the condition at the level info until it leads again.
+    expr: max by (node) (sentinelsync_server_condition{code="NODE_SLOW", level="warning"}) > 0
+    for: 1m
+    labels: {severity: warning}
+    annotations: {summary: "A node is much slower than its peers, and its clients wait longer"}
   - alert: NoCoordinator
     expr: max(sentinelsync_server_condition{code="NO_QUORUM"}) > 0 unless on () sentinelsync_cluster_coordinator > 0
     for: 30s

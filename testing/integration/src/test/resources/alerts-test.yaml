@@ -63,3 +63,17 @@ tests:
     values: _x10 2+0x5
   alert_rule_test:
   - {alertname: StreamResnapshotting, eval_time: 11m}
+- name: a node that is slow for five minutes, and then waits before it leads again
+  interval: 1m
+  input_series:
+  - series: sentinelsync_server_condition{instance="a", code="NODE_SLOW", level="warning", node="b"}
+    values: 1x4 stale
+  - series: sentinelsync_server_condition{instance="a", code="NODE_SLOW", level="info", node="b"}
+    values: _x5 1x5
+  alert_rule_test:
+  - alertname: NodeSlow
+    eval_time: 3m
+    exp_alerts:
+    - exp_labels: {severity: warning, node: b}
+      exp_annotations: {summary: "A node is much slower than its peers, and its clients wait longer"}
+  - {alertname: NodeSlow, eval_time: 8m}
