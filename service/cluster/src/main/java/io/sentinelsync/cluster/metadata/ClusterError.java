@@ -15,7 +15,10 @@ public enum ClusterError implements ErrorCode {
     CLUSTER_MISMATCH,
     /** Event: every node supports a higher feature level, which is now in use. */
     FEATURE_LEVEL_RAISED,
-    /** The cluster knows this node ID at another address. See docs/runbook.md#replacing-a-node. */
+    /**
+     * The cluster, or the node's own data directory, knows this node ID at another address. See
+     * docs/runbook.md#replacing-a-node.
+     */
     NODE_ID_CONFLICT,
     /**
      * The cluster has no such node. A running node that restored metadata lacks exits, and registers again at its next

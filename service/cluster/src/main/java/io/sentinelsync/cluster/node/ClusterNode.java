@@ -233,6 +233,7 @@ public final class ClusterNode implements AutoCloseable {
     private void joinCluster(Runnable onMissingQuorum) {
         for (boolean isFirstAttempt = true; !tryRegister(); isFirstAttempt = false) {
             levelGuard.checkCopy(metadata.getView());
+            Membership.checkStoredAddress(metadata.getView(), settings.nodeId(), rpc.getAddress());
             if (isFirstAttempt) {
                 onMissingQuorum.run();
             }

@@ -57,6 +57,22 @@ public final class Membership {
         });
     }
 
+    /** Voters find each other only at their registered addresses, so a node that has moved must not just wait for a quorum. */
+    static void checkStoredAddress(MetadataView storedCopy, NodeId nodeId, Address address) {
+        storedCopy
+                .get(NodeRecord.TABLE.getKey(nodeId))
+                .filter(stored -> !stored.address().equals(address))
+                .ifPresent(stored -> {
+                    throw new ServiceException(
+                            ClusterError.NODE_ID_CONFLICT, """
+                            The data directory belongs to nodeId=%s at address=%s, but this node has address=%s and finds no quorum. \
+                            Remedy: set cluster.advertise to the first address; a host name may resolve to a new machine. If the \
+                            nodes cannot keep their addresses, start them with empty data directories and run \
+                            "sentinel-sync metadata restore".\
+                            """.formatted(nodeId, stored.address(), address));
+                });
+    }
+
     /**
      * Adds or refreshes the record of a starting node. The cluster's first registration also records the founders. A
      * cluster below the minimum feature level is raised to it, so the caller first runs {@link MinimumLevelGuard#checkLatest}.

@@ -77,6 +77,20 @@ class ClusterNodeTest {
     }
 
     @Test
+    void namesRegisteredAddressWhenAllNodesAreRestoredAtOtherAddresses() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());
+            String address = cluster.getNode(0).getClient().rpc().getAddress().toString();
+            cluster.stopNodes(0, 1, 2);
+            cluster.changeAddresses();
+
+            assertThatThrownBy(() -> cluster.startNodes(0, 1, 2))
+                    .matches(failure -> ServiceException.hasCode(failure, ClusterError.NODE_ID_CONFLICT))
+                    .hasMessageContainingAll(address, "cluster.advertise");
+        }
+    }
+
+    @Test
     void appliesConcurrentUpdatesExactlyOnceAcrossCoordinatorFailure() {
         try (var cluster = TestCluster.start(directory, 3)) {
             awaitCounter(cluster, incrementCounter(cluster.getNode(0)).join());

@@ -100,8 +100,19 @@ public final class TestCluster implements AutoCloseable {
         stopped.forEach(ClusterNode::close);
     }
 
+    /** Gives every node, which must be stopped, a new address, and makes all of them founders at those addresses. */
+    public void changeAddresses() {
+        members.replaceAll(member -> new Member(member.id(), FreePorts.allocateAddress()));
+        IntStream.range(0, members.size())
+                .forEach(index -> updateSettings(index, settings.get(index).roles(), List.copyOf(members)));
+    }
+
     /** Sets the roles with which a stopped node starts. */
     public void setRoles(int index, Set<Role> roles) {
+        updateSettings(index, roles, settings.get(index).founders());
+    }
+
+    private void updateSettings(int index, Set<Role> roles, List<Member> founders) {
         ClusterSettings previous = settings.get(index);
         settings.set(
                 index,
@@ -110,7 +121,7 @@ public final class TestCluster implements AutoCloseable {
                         previous.dataDirectory(),
                         previous.zone(),
                         roles,
-                        previous.founders(),
+                        founders,
                         replacementTimeout,
                         previous.settleTime()));
     }
