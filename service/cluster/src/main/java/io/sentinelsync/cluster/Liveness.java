@@ -19,6 +19,14 @@ public interface Liveness {
         return false;
     }
 
+    /**
+     * Returns a positive time if this process has just been paused. Its calls then time out although the peers have answered, so
+     * it must wait that long before it concludes anything about them. Does not block.
+     */
+    default long getRecoveryNanos() {
+        return 0;
+    }
+
     /** Returns why the local node declines leadership, if it is or recently was much slower than its peers. Does not block. */
     default Optional<Slowness> findSlowness() {
         return Optional.empty();

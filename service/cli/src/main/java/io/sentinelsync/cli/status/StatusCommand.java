@@ -12,6 +12,7 @@ import io.sentinelsync.control.status.ClusterStatus.Load;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
 import io.sentinelsync.control.status.ClusterStatus.SpoolView;
 import io.sentinelsync.control.status.ClusterStatus.StreamView;
+import io.sentinelsync.control.status.DurationText;
 import io.sentinelsync.control.status.NodeReport;
 import io.sentinelsync.control.status.ShardView;
 import io.sentinelsync.control.verify.ScrubStatus;
@@ -77,7 +78,9 @@ public final class StatusCommand implements Callable<Integer> {
                         event.time().truncatedTo(ChronoUnit.SECONDS),
                         event.nodeId(),
                         event.code(),
-                        event.streamId(),
+                        event.ruleSet() == null
+                                ? event.streamId()
+                                : "%s (%s)".formatted(event.streamId(), event.ruleSet()),
                         event.message()));
         System.out.print(table);
         if (events.size() > eventCount) {
@@ -156,7 +159,7 @@ public final class StatusCommand implements Callable<Integer> {
                     status.state(),
                     status.leader(),
                     status.checkpointId(),
-                    formatMillis(stream.lagMillis()),
+                    formatLag(stream.lagMillis()),
                     status.leader() == null ? null : status.readsSpools() ? "spools" : "source",
                     formatSeconds(stream.resumableForSeconds()),
                     status.resnapshotCount(),
@@ -185,7 +188,7 @@ public final class StatusCommand implements Callable<Integer> {
                     shard.state(),
                     shard.leader(),
                     shard.checkpointId(),
-                    formatMillis(shard.lagMillis()),
+                    formatLag(shard.lagMillis()),
                     shard.resnapshotCount());
         }
         System.out.println(table);
@@ -234,6 +237,10 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static String formatMillis(@Nullable Number millis) {
         return millis == null ? "-" : millis + " ms";
+    }
+
+    private static String formatLag(@Nullable Long millis) {
+        return millis == null ? "-" : DurationText.formatMillis(millis);
     }
 
     private static String formatSeconds(@Nullable Long seconds) {

@@ -59,6 +59,8 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     private final ScheduledFuture<?> timer;
     private final SlowNodeMonitor slowNodeMonitor;
     private long tickCount;
+    private volatile long tickedAtNanos = System.nanoTime();
+    private volatile long recoveredAtNanos = tickedAtNanos;
     private volatile boolean hasReceivedHeartbeat;
 
     HeartbeatLiveness(ClusterSettings settings, Rpc rpc, ReplicatedMetadata metadata, FoundingGuard foundingGuard) {
@@ -103,6 +105,13 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
     }
 
     @Override
+    public long getRecoveryNanos() {
+        long nowNanos = System.nanoTime();
+        // The caller's thread can resume before the timer's.
+        return isTickOverdue(nowNanos) ? TIMEOUT.toNanos() : Math.max(0, recoveredAtNanos - nowNanos);
+    }
+
+    @Override
     public Optional<Slowness> findSlowness() {
         return slowNodeMonitor.findSlowness();
     }
@@ -136,7 +145,16 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         slowNodeMonitor.close();
     }
 
+    private boolean isTickOverdue(long nowNanos) {
+        return nowNanos - tickedAtNanos > TIMEOUT.toNanos();
+    }
+
     private void sendHeartbeats() {
+        long nowNanos = System.nanoTime();
+        if (isTickOverdue(nowNanos)) {
+            recoveredAtNanos = nowNanos + TIMEOUT.toNanos();
+        }
+        tickedAtNanos = nowNanos;
         tickCount++;
         List<NodeRecord> nodes = metadata.getView().list(NodeRecord.TABLE);
         peers.keySet().retainAll(Set.copyOf(Lists.transform(nodes, NodeRecord::id)));

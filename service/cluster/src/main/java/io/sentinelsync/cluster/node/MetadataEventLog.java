@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -59,9 +61,18 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
                 .addKeyValue("streamId", streamId == null ? "" : streamId.toString())
                 .log("{}: {}", code.name(), message);
         meters.counter("sentinelsync.cluster.events", "code", code.name()).increment();
+        String ruleSet = Optional.ofNullable(streamId)
+                .flatMap(id -> metadata.getView().get(StreamRecord.TABLE.getKey(id)))
+                .map(StreamRecord::ruleSet)
+                .orElse(null);
         synchronized (this) {
             pendingEvents.add(new ClusterEvent(
-                    Instant.now(), nodeId, code.name(), streamId, Ascii.truncate(message, MAX_MESSAGE_LENGTH, "...")));
+                    Instant.now(),
+                    nodeId,
+                    code.name(),
+                    streamId,
+                    Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."),
+                    ruleSet));
             dropOldestEvents();
             if (drained.isDone()) {
                 drained = new CompletableFuture<>();

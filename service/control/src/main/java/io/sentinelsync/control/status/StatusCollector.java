@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataRoute;
@@ -74,7 +75,19 @@ public final class StatusCollector {
         this.sourceRetention = sourceRetention;
     }
 
+    /** Collects again if this process was paused meanwhile, because the first status then blames the other nodes. */
     public ClusterStatus collectStatus(@Nullable NodeId sentinelWriter) {
+        boolean wasRecovering = cluster.liveness().getRecoveryNanos() > 0;
+        ClusterStatus status = readStatus(sentinelWriter);
+        long recoveryNanos = cluster.liveness().getRecoveryNanos();
+        if (status.conditions().isEmpty() || (!wasRecovering && recoveryNanos == 0)) {
+            return status;
+        }
+        Uninterruptibles.sleepUninterruptibly(recoveryNanos, TimeUnit.NANOSECONDS);
+        return readStatus(sentinelWriter);
+    }
+
+    private ClusterStatus readStatus(@Nullable NodeId sentinelWriter) {
         Optional<MetadataView> latestMetadata = readLatestMetadata();
         MetadataView metadata = latestMetadata.orElseGet(cluster.metadata()::getView);
         var replicator = new ReplicatorClient(cluster);

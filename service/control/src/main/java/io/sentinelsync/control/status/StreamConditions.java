@@ -60,7 +60,7 @@ final class StreamConditions {
             addCondition(
                     hasUsers ? CRITICAL : INFO,
                     Code.STREAM_LAGGING,
-                    "is %d ms behind the source.".formatted(status.lagMillis()));
+                    "is %s behind the source.".formatted(DurationText.formatMillis(status.lagMillis())));
         }
     }
 
@@ -97,7 +97,8 @@ final class StreamConditions {
             addCondition(
                     WARNING,
                     Code.STREAM_POSITION_EXPIRING,
-                    "must re-snapshot unless it advances within about %d s.".formatted(resumableSeconds));
+                    "must re-snapshot unless it advances within about %s."
+                            .formatted(DurationText.formatSeconds(resumableSeconds)));
         }
         // A paused stream reads nothing, and the spools keep its position.
         boolean isPaused = ReplicatorError.STREAM_PAUSED.name().equals(status.reasonCode());

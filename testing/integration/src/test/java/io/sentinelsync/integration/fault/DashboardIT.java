@@ -11,9 +11,14 @@ import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.Document;
@@ -138,20 +143,7 @@ class DashboardIT extends DashboardFixture {
             checkInspection("nobody", "Check the user ID");
             assertThat(page.readText("#user")).doesNotContain("rejects");
             checkInspection(USER_ID, "current");
-            for (int width : List.of(360, 768, 1100, 1280)) {
-                page.callMethod("setViewportSize", Map.of("width", width, "height", 740));
-                assertThat(page.callMethod("evaluate", """
-                                [...document.querySelectorAll('td, li, dd, svg, input')]
-                                  .filter((element) => element.getBoundingClientRect().right > innerWidth
-                                    || element.matches('td, li') && element.scrollWidth > element.clientWidth + 1)
-                                  .map((element) => element.outerHTML)"""))
-                        .as("elements that overflow at width=%d", width)
-                        .isEmpty();
-                assertThat(page.callMethod(
-                                        "evaluate", "document.querySelector('svg text').getBoundingClientRect().height")
-                                .asDouble())
-                        .isGreaterThan(10);
-            }
+            checkLayout();
         } finally {
             cluster.getAdmin().deleteRuleSet(ruleSet);
         }
@@ -205,12 +197,140 @@ class DashboardIT extends DashboardFixture {
     }
 
     @Test
+    void listsOfflineClientsInPagesAndThroughRestartOfTheirGateway() throws Exception {
+        String metadata = "<img src=x>" + "w".repeat(500);
+        int deviceCount = 25;
+        requestNodeIndexes = List.of(0);
+        for (int index = 0; index < deviceCount; index++) {
+            HttpRequest request = createRequest(RULE_SET, "erin", "sync/stream")
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .POST(HttpRequest.BodyPublishers.ofString("""
+                            {"client_id": "device-%d", "app_metadata": {"model": "%s"}}""".formatted(index, metadata)))
+                    .build();
+            try (Stream<String> lines = HttpClient.newHttpClient()
+                    .send(request, HttpResponse.BodyHandlers.ofLines())
+                    .body()) {
+                assertThat(lines.anyMatch(line -> line.contains("checkpoint_complete")))
+                        .isTrue();
+            }
+        }
+        requestNodeIndexes = List.of(0, 1, 2);
+        waitForOfflineDevices("erin", deviceCount);
+
+        page.callMethod("fill", "#stale-for", "0");
+        page.callMethod("press", "#stale-for", "Enter");
+        page.waitForText("#clients", "erin", "model: <img src=x>www", "closed the connection", "Page 1");
+        assertThat(page.callMethod("evaluate", "document.images.length").asInt())
+                .isZero();
+        checkLayout();
+        page.callMethod("click", "#clients [data-key=next]");
+        page.waitForText("#clients", "Page 2", "device-24");
+        page.callMethod("click", "#clients [data-user=erin] >> nth=0");
+        page.waitForText("#user", "Diagnosis for erin", "device-0");
+
+        NodeId gateway = listNodes().get(0);
+        cluster.killNode(gateway);
+        try {
+            page.callMethod("press", "#stale-for", "Enter");
+            page.waitForText("#clients", "incomplete", "node-1");
+            assertThat(runOnCluster("client list --stale-for 0s")).contains("incomplete", "node-1");
+        } finally {
+            startNodes(List.of(gateway));
+        }
+        waitForOfflineDevices("erin", deviceCount);
+        assertThat(runOnCluster("client list --stale-for 0s")).containsOnlyOnce("device-24");
+        assertThat(runOnCluster("client list --stale-for 2h")).contains("Stale clients: 0");
+    }
+
+    @Test
+    void mergesConditionsAndLinksThemToStreamsThatComeFirst() {
+        List<String> ruleSets = List.of("north", "south");
+        try {
+            for (String ruleSet : ruleSets) {
+                cluster.getAdmin().deployRules(ruleSet, RULES);
+                page.waitForText("#events", ruleSet);
+                cluster.getAdmin().sendRequest("POST", "/admin/streams/%s/pause".formatted(ruleSet), null);
+            }
+
+            page.waitForText(
+                    "#conditions [data-key^=STREAM_STALLED]", "(north, version 1)", "Likewise 1 more: south v1");
+            page.waitForText("#streams tbody tr:last-child", "default v");
+            page.waitForText("#events tbody", "north", "south");
+            assertThat(page.callMethod(
+                                    "evaluate",
+                                    "[...document.querySelectorAll(`#events [data-label='Rule set']`)].map((cell) => cell.textContent)")
+                            .toString())
+                    .contains("south");
+            page.callMethod("click", "#conditions [data-key^=STREAM_STALLED] button:last-of-type");
+            assertThat(page.readText("#streams tr:focus")).contains("south v1");
+        } finally {
+            ruleSets.forEach(cluster.getAdmin()::deleteRuleSet);
+        }
+    }
+
+    @Test
+    void dropsPreviousUserDuringFreezeAndReportsQuorumAfterIt() throws Exception {
+        checkInspection(USER_ID, "current");
+        NodeId nodeId = listNodes().get(DASHBOARD_NODE);
+        var admin = createAdminClient(DASHBOARD_NODE);
+        var isPolling = new AtomicBoolean(true);
+        Set<String> codes = ConcurrentHashMap.newKeySet();
+        var poller = CompletableFuture.runAsync(() -> {
+            while (isPolling.get()) {
+                codes.addAll(admin.sendRequest("GET", "/admin/status", null)
+                        .path("conditions")
+                        .findValuesAsText("code"));
+            }
+        });
+
+        cluster.pauseNode(nodeId);
+        try {
+            page.callMethod("fill", "#user-id", "ben");
+            page.callMethod("press", "#user-id", "Enter");
+            assertThat(page.readText("#user")).isEqualTo("Inspecting ben…");
+            page.waitForText("#stale", "does not answer");
+        } finally {
+            cluster.resumeNode(nodeId);
+            isPolling.set(false);
+        }
+
+        poller.get();
+        assertThat(codes).doesNotContain("NO_QUORUM");
+    }
+
+    @Test
     void signsInByLinkWithReadOnlyTokenAndShowsTimesInUtc() {
         page.callMethod("click", "#sign-out");
         page.callMethod("goto", getAdminUrl(DASHBOARD_NODE) + "/#token=" + READ_ONLY_TOKEN);
 
         page.waitForText("#nodes", "node-1");
         page.waitForText("#origin", "UTC");
+    }
+
+    private void checkLayout() {
+        for (int width : List.of(360, 768, 1100, 1280)) {
+            page.callMethod("setViewportSize", Map.of("width", width, "height", 740));
+            assertThat(page.callMethod("evaluate", """
+                            [...document.querySelectorAll('td, li, dd, svg, input')]
+                              .filter((element) => element.getBoundingClientRect().right > innerWidth
+                                || element.matches('td, li') && element.scrollWidth > element.clientWidth + 1)
+                              .map((element) => element.outerHTML)"""))
+                    .as("elements that overflow at width=%d", width)
+                    .isEmpty();
+            assertThat(page.callMethod("evaluate", "document.querySelector('svg text').getBoundingClientRect().height")
+                            .asDouble())
+                    .isGreaterThan(10);
+        }
+    }
+
+    private void waitForOfflineDevices(String userId, int expectedCount) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(cluster.getAdmin()
+                                .listStaleClients(Duration.ZERO, 1000, null)
+                                .clients())
+                        .filteredOn(client ->
+                                client.userId().equals(userId) && client.state().equals("offline"))
+                        .hasSize(expectedCount));
     }
 
     private void submitToken(String token) {
