@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 final class CheckpointProgress {
     /**
      * Every other interruption leaves fewer operations to send, so a whole checkpoint completes even if writes arrive faster than
-     * the client's link carries them (I14). The limit lets urgent rows pass while a bulk update is still arriving.
+     * the client's link carries them (I16). The limit lets urgent rows pass while a bulk update is still arriving.
      */
     static final int MAX_INTERRUPTIONS_WITHOUT_REDUCTION = 64;
 

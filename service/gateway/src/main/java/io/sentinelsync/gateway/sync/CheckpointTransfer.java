@@ -129,7 +129,7 @@ final class CheckpointTransfer {
         if (partials == null
                 || next == null
                 || headId <= getCheckpointId()
-                || !partials.hasMadeProgress(next)
+                || !partials.hasMadeProgress(next, readClock())
                 || !view.allowsPartialCheckpoints()
                 || !view.getRulesId().equals(rulesId)) {
             return false;
@@ -441,8 +441,12 @@ final class CheckpointTransfer {
     private void addData(DataLine line, BucketCursor cursor) {
         addLine(line);
         if (partials != null) {
-            partials.recordSentOperations(cursor, line.getOperationCount());
+            partials.recordSentOperations(cursor, line.getOperationCount(), readClock());
         }
+    }
+
+    private long readClock() {
+        return session.getActor().getEnvironment().nanoClock().getAsLong();
     }
 
     private void addLine(SyncLine line) {

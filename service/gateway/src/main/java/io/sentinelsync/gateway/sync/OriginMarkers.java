@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code STREAM#~unconfirmed-NONCE} is in a checkpoint without a write checkpoint. The client gets none until a stream
  *       has committed the cutover request with that nonce or a later one, even after a reconnect with rows (P3).
  *   <li>{@code STREAM#~rules-ID} is in every checkpoint of a rule set with partial checkpoints. It names the rules of the rows
- *       that the client shows. A partial checkpoint of other rules would mix old and new rows (I14), and the client deletes its
+ *       that the client shows. A partial checkpoint of other rules would mix old and new rows (I16), and the client deletes its
  *       old buckets at the announcement, so after a reconnect nothing else shows that a change is incomplete.
  * </ul>
  *

@@ -1,5 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.storage.BucketSummary;
 import java.util.HashMap;
@@ -12,7 +14,7 @@ import java.util.TreeSet;
 
 /**
  * Decides where one {@link CheckpointTransfer} completes a part of its checkpoint, and whether a newer checkpoint may interrupt
- * it. The transfer sends its buckets in the order of their priorities, so buckets before the current one are complete (I14).
+ * it. The transfer sends its buckets in the order of their priorities, so buckets before the current one are complete (I16).
  */
 final class PartialCheckpoints {
     /**
@@ -20,6 +22,12 @@ final class PartialCheckpoints {
      * 2 Mbit/s, ten lines of this size take at most 1.3 s.
      */
     static final int MAX_LINE_BYTES = 32 << 10;
+
+    /**
+     * The next transfer's first read waits until storage has reached its checkpoint. Without this minimum, steady urgent writes
+     * would limit a download to one page for each such wait, however fast the link is.
+     */
+    private static final long MIN_PROGRESS_NANOS = MILLISECONDS.toNanos(250);
 
     private final List<BucketCursor> cursors;
 
@@ -33,6 +41,9 @@ final class PartialCheckpoints {
 
     /** The priority of the last bucket of which operations were sent. */
     private int progressPriority;
+
+    /** When the first operation of that priority was sent. */
+    private long progressStartNanos;
 
     /** Precedes the announcement of {@code summaries}, which has one element for each of {@code cursors}. */
     PartialCheckpoints(List<BucketCursor> cursors, List<BucketSummary> summaries, BucketResolver resolver) {
@@ -82,14 +93,17 @@ final class PartialCheckpoints {
         return OptionalInt.of(priority);
     }
 
-    void recordSentOperations(BucketCursor cursor, int operationCount) {
+    void recordSentOperations(BucketCursor cursor, int operationCount, long nowNanos) {
         netOperationCount += operationCount;
-        progressPriority = cursor.getAnnouncedPriority();
+        if (progressPriority != cursor.getAnnouncedPriority()) {
+            progressPriority = cursor.getAnnouncedPriority();
+            progressStartNanos = nowNanos;
+        }
     }
 
-    /** Returns whether the transfer has sent data of the priority at which it continues with {@code next}. */
-    boolean hasMadeProgress(BucketCursor next) {
-        return progressPriority == next.getAnnouncedPriority();
+    /** Returns whether the transfer has been sending data of the priority at which it continues with {@code next}. */
+    boolean hasMadeProgress(BucketCursor next, long nowNanos) {
+        return progressPriority == next.getAnnouncedPriority() && nowNanos - progressStartNanos >= MIN_PROGRESS_NANOS;
     }
 
     /** Returns whether fewer operations remain than before this transfer's announcement. */

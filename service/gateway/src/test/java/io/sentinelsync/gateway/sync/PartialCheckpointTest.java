@@ -69,6 +69,7 @@ class PartialCheckpointTest {
 
     @Test
     void completesWholeCheckpointUnderSteadyUrgentWrites() {
+        writeNotices(2 * NOTICE_COUNT);
         startSlowDownload();
 
         writeUntilWholeCheckpoint(0);
@@ -76,6 +77,21 @@ class PartialCheckpointTest {
         assertThat(syncClient.interruptionCount)
                 .as("an interruption after progress has no limit")
                 .isGreaterThan(CheckpointProgress.MAX_INTERRUPTIONS_WITHOUT_REDUCTION);
+    }
+
+    @Test
+    void interruptsFastDownloadAtMostFourTimesEachSecond() {
+        writeNotices(10 * NOTICE_COUNT);
+        simulation.publishCheckpoint();
+        syncClient.connectTo(simulation.actors.get(0));
+
+        for (int step = 0; step < 500; step++) {
+            simulation.source.writeDocument("jobs", "urgent", "ana", "step " + step);
+            simulation.cluster.publishCheckpoint();
+            simulation.advanceTime(20);
+        }
+
+        assertThat(syncClient.interruptionCount).as("interruptions in 10 s").isBetween(5, 40);
     }
 
     @Test

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a {@link ModelSyncClient} to a rule set actor, and compares its rows with the source's at every whole or partial checkpoint (I6, I14). */
+/** Connects a {@link ModelSyncClient} to a rule set actor, and compares its rows with the source's at every whole or partial checkpoint (I6, I16). */
 final class SimulatedClient {
     private record Rules(StreamId streamId, long revision) {}
 
@@ -105,10 +105,10 @@ final class SimulatedClient {
                 .as("the rule set has opted in")
                 .isTrue();
         assertThat(client.getPartialRows())
-                .as("rows of %s at partial checkpointId=%d (I14)", userId, checkpointId)
+                .as("rows of %s at partial checkpointId=%d (I16)", userId, checkpointId)
                 .isEqualTo(Maps.filterKeys(
                         simulation.source.computeExpectedRows(userId, checkpointId), key -> key.startsWith("jobs/")));
-        assertThat(shownRules).as("rules of the other rows (I14)").isIn(null, getAnnouncedRules());
+        assertThat(shownRules).as("rules of the other rows (I16)").isIn(null, getAnnouncedRules());
         shownRules = getAnnouncedRules();
         partialCheckpointCount++;
     }

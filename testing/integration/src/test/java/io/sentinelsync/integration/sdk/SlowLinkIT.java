@@ -8,15 +8,16 @@ import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.core.ShardId;
 import io.sentinelsync.localcluster.LocalCluster;
 import io.sentinelsync.localcluster.LocalClusterSettings;
+import io.sentinelsync.localcluster.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.Document;
@@ -42,11 +43,8 @@ class SlowLinkIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = LocalCluster.start(new LocalClusterSettings(directory)
-                .setNodeCount(1)
-                .setSourceNodes(1, 1)
-                .setNodeOptions(index ->
-                        LocalClusterSettings.ProcessOptions.ofJvmOptions("-D" + ShardId.TEST_PROPERTY + "=true")));
+        cluster = LocalCluster.start(
+                new LocalClusterSettings(directory).setNodeCount(1).setSourceNodes(1, 1));
         example = new FieldOpsExample(cluster, directory);
         mongo = MongoClients.create(cluster.getDescriptor().sourceUri());
         database = mongo.getDatabase(cluster.getDescriptor().database());
@@ -116,6 +114,50 @@ class SlowLinkIT {
             assertThat(client.queryValues("SELECT title || ' ' || notes FROM work_orders"))
                     .containsExactly("urgent edited");
             assertThat(client.getWarnings()).isEmpty();
+        }
+    }
+
+    /** A partial checkpoint would publish the summary of the site, and the SDK would keep it after the whole checkpoint. */
+    @Test
+    void keepsRowVersionOfLowerPriorityWhenUrgentBucketIsAdded() throws IOException {
+        database.getCollection("sites")
+                .insertOne(new Document("_id", "site").append("name", "Depot").append("crew_id", "north"));
+        cluster.getAdmin().deployRules("versions", """
+                config: {edition: 3}
+                streams:
+                  summaries:
+                    auto_subscribe: true
+                    priority: 1
+                    query: SELECT _id AS id, name FROM sites WHERE crew_id = auth.parameter('crew')
+                  details:
+                    auto_subscribe: true
+                    queries:
+                      - SELECT _id AS id, name, crew_id FROM sites
+                      - SELECT _id AS id, title FROM work_orders WHERE technician_id = auth.user_id()
+                """, Map.of("partialCheckpoints", true));
+        var issuer = new TokenIssuer(cluster.getDescriptor().signingKey());
+        Function<String, String> tokenByCrew =
+                crew -> issuer.issueToken("cara", "versions", Map.of("crew", crew), TokenIssuer.DEFAULT_LIFETIME);
+        String url = example.getSyncUrl(0) + "/rule-sets/versions";
+        Path clientDirectory = Files.createTempDirectory(directory, "client");
+
+        try (var client =
+                        SdkClient.start(clientDirectory, url, tokenByCrew.apply("south"), "", SdkClient.Options.HTTP);
+                var observer = SdkClient.start(
+                        Files.createTempDirectory(directory, "observer"),
+                        url,
+                        tokenByCrew.apply("south"),
+                        "",
+                        SdkClient.Options.HTTP)) {
+            client.disconnect();
+            String title = "x".repeat(100_000);
+            insertOrder("cara", title);
+            insertOrder("cara", title);
+            observer.waitForValues("SELECT count(*) FROM work_orders", "2");
+            client.connect(url, tokenByCrew.apply("north"));
+            client.waitForValues("SELECT count(*) FROM work_orders", "2");
+
+            assertThat(client.queryValues("SELECT crew_id FROM sites")).containsExactly("north");
         }
     }
 
