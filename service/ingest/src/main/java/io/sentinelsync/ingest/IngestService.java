@@ -31,6 +31,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
+import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
 import io.sentinelsync.ingest.protocol.AsyncSource;
 import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.protocol.IngestEnvironment;
@@ -351,7 +352,7 @@ public final class IngestService implements AutoCloseable {
     /** Rules that do not compile stop only their own stream, whose leader reports the error. */
     private Optional<StreamFilter> compileFilter(StreamRecord stream, StreamRules streamRules) {
         try {
-            CompiledRules rules = stream.compileRules(streamRules, settings.database());
+            CompiledRules rules = stream.compileSelection(streamRules, settings.database());
             return Optional.of(new StreamFilter(
                     stream.id(),
                     stream.ruleSet(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The statuses of a stream's shards, in the order of their indexes. No I/O. */
 public record ShardStatuses(List<StreamStatus> statuses) {
@@ -71,7 +72,31 @@ public record ShardStatuses(List<StreamStatus> statuses) {
                         computeSum(status -> status.counters().operationCount()),
                         computeSum(status -> status.counters().logIndex()),
                         computeSum(status -> status.counters().logBytes()),
-                        computeSum(status -> status.counters().indexBytes())));
+                        computeSum(status -> status.counters().indexBytes())),
+                mergeStaging());
+    }
+
+    /** Returns the progress of a shard that has failed, or else of the slowest. It is complete only once all shards are, for one revision. */
+    private StreamStatus.@Nullable StagingProgress mergeStaging() {
+        List<StreamStatus.StagingProgress> shards = statuses.stream()
+                .map(StreamStatus::staging)
+                .filter(Objects::nonNull)
+                .toList();
+        if (shards.size() < statuses.size()
+                || shards.stream()
+                                .map(StreamStatus.StagingProgress::revision)
+                                .distinct()
+                                .count()
+                        > 1) {
+            return null;
+        }
+        return Collections.min(
+                shards,
+                Comparator.comparing((StreamStatus.StagingProgress shard) -> !shard.failed())
+                        .thenComparing(shard -> shard.completedOpId() > 0)
+                        .thenComparing(shard -> shard.problem().isEmpty())
+                        .thenComparingDouble(StreamStatus.StagingProgress::fraction)
+                        .thenComparingLong(shard -> -shard.completedOpId()));
     }
 
     private long computeMax(ToLongFunction<StreamStatus> value) {

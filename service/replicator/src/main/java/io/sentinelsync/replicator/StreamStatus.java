@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.stream.StreamState;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownCursorMillis how long the leader has not read the spools, counted from the first status request that saw it
  * @param snapshot null unless a snapshot is incomplete
  * @param rejectedDocuments the first of the {@code rejectedDocumentCount} documents that cannot become rows
+ * @param staging null unless the stream has started the scan for staged rules
  */
 public record StreamStatus(
         StreamId id,
@@ -38,7 +40,25 @@ public record StreamStatus(
         @Nullable SnapshotProgress snapshot,
         long rejectedDocumentCount,
         List<RejectedDocument> rejectedDocuments,
-        Counters counters) {
+        Counters counters,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagingProgress staging) {
+
+    /**
+     * The progress of the scan for the rules that {@code revision} stages.
+     *
+     * @param fraction an estimate from 0 to 1
+     * @param completedOpId 0 until the scan is complete. A checkpoint at or above this ID then has all staged rows
+     * @param problem why the scan has failed or makes no progress, or empty
+     */
+    public record StagingProgress(
+            int revision,
+            long scannedDocumentCount,
+            long scannedBytes,
+            double fraction,
+            long completedOpId,
+            boolean failed,
+            String problem) {}
+
     /** Above this {@code lagMillis}, status reports a problem and a migration moves no users to the stream. */
     public static final long MAX_HEALTHY_LAG_MILLIS = 2000;
 
@@ -65,4 +85,44 @@ public record StreamStatus(
      * @param changeCount source changes applied, including those outside the stream's rules
      */
     public record Counters(long changeCount, long operationCount, long logIndex, long logBytes, long indexBytes) {}
+
+    /** Creates the status of a stream that stages no rules. */
+    public StreamStatus(
+            StreamId id,
+            @Nullable NodeId leader,
+            StreamState state,
+            String reasonCode,
+            String reason,
+            long checkpointId,
+            long resnapshotCount,
+            String lastSnapshotReason,
+            long lagMillis,
+            long storageLagMillis,
+            long tokenAgeMillis,
+            boolean readsSpools,
+            long ownCursorMillis,
+            @Nullable SnapshotProgress snapshot,
+            long rejectedDocumentCount,
+            List<RejectedDocument> rejectedDocuments,
+            Counters counters) {
+        this(
+                id,
+                leader,
+                state,
+                reasonCode,
+                reason,
+                checkpointId,
+                resnapshotCount,
+                lastSnapshotReason,
+                lagMillis,
+                storageLagMillis,
+                tokenAgeMillis,
+                readsSpools,
+                ownCursorMillis,
+                snapshot,
+                rejectedDocumentCount,
+                rejectedDocuments,
+                counters,
+                null);
+    }
 }

@@ -45,6 +45,9 @@ public interface SyncRules {
     /** Returns whether a query of the rules can put rows of the client table {@code table} into {@code bucket}. */
     boolean mayContainTable(String bucket, String table);
 
+    /** Returns whether a query of the rules fills {@code bucket}. A stream also stores rows of staged and of retired buckets. */
+    boolean fillsBucket(String bucket);
+
     boolean readsCollection(String collection);
 
     /** Returns a query filter that matches at least every document that yields a row; empty to match all. */

@@ -20,6 +20,7 @@ import io.sentinelsync.control.migration.UserSampler;
 import io.sentinelsync.control.status.HealthMonitor;
 import io.sentinelsync.control.status.NodeMetrics;
 import io.sentinelsync.control.status.NodeReporter;
+import io.sentinelsync.control.status.ReportedResources;
 import io.sentinelsync.control.status.StallSampler;
 import io.sentinelsync.control.status.StatusCollector;
 import io.sentinelsync.control.verify.ScrubSchedule;
@@ -198,7 +199,11 @@ public final class ServiceNode implements AutoCloseable {
         addService(new PartitionController(cluster, events, meters, feeds, config.storage()));
         var buckets = new StorageClient(cluster);
         addService(new MigrationController(
-                cluster, events, feeds, new StreamComparison(cluster, feeds, buckets, database)));
+                cluster,
+                events,
+                feeds,
+                new StreamComparison(cluster, feeds, buckets, database),
+                new ReportedResources(cluster)));
         GatewayService gateway = config.gateway() == null
                 ? null
                 : addService(GatewayService.start(cluster, meters, trace, feeds, buckets, sentinel, config.gateway()));
@@ -234,6 +239,7 @@ public final class ServiceNode implements AutoCloseable {
                                 source,
                                 feeds,
                                 buckets,
+                                new ReportedResources(cluster),
                                 database,
                                 config.replicator().scanBytesPerSecond()),
                         database),

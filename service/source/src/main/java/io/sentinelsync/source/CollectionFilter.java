@@ -13,15 +13,26 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects data collections by exact name or prefix; see {@link CollectionNames}. It never selects a sentinel's or a system collection.
  *
  * @param documentFilters scan filters by collection name. A cursor may report a write whose document fails its filter as
  *     a deletion, which saves transferring the document
+ * @param required selects the collections that must be supported, or is null for all. A stream that stages rules must not stall
+ *     because of a collection that only those rules read
  */
-public record CollectionFilter(List<String> names, List<String> prefixes, Map<String, BsonDocument> documentFilters) {
+public record CollectionFilter(
+        List<String> names,
+        List<String> prefixes,
+        Map<String, BsonDocument> documentFilters,
+        @Nullable CollectionFilter required) {
     public static final CollectionFilter NONE = of(List.of(), List.of());
+
+    public CollectionFilter(List<String> names, List<String> prefixes, Map<String, BsonDocument> documentFilters) {
+        this(names, prefixes, documentFilters, null);
+    }
 
     public static CollectionFilter of(Collection<String> names, Collection<String> prefixes) {
         return new CollectionFilter(List.copyOf(new TreeSet<>(names)), List.copyOf(new TreeSet<>(prefixes)), Map.of());
@@ -67,6 +78,14 @@ public record CollectionFilter(List<String> names, List<String> prefixes, Map<St
                 names,
                 prefixes,
                 Maps.filterValues(Maps.toMap(names, filterLookup::apply), filter -> !filter.isEmpty()));
+    }
+
+    public CollectionFilter withRequired(@Nullable CollectionFilter newRequired) {
+        return new CollectionFilter(names, prefixes, documentFilters, newRequired);
+    }
+
+    public boolean requiresCollection(String collection) {
+        return (required == null ? this : required).matchesCollection(collection);
     }
 
     public boolean matchesCollection(String collection) {

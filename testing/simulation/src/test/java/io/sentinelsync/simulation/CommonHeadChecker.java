@@ -59,6 +59,7 @@ final class CommonHeadChecker implements StreamFeedListener {
     private final Map<Integer, ShardRows> rowsByShard = new HashMap<>();
     private final NavigableSet<Long> checkpointIds = new TreeSet<>(Set.of(0L));
     private Map<RowId, String> publishedRows = Map.of();
+    private boolean hasUnreadableRows;
     private int publishedRevision;
     private long mergedCheckpointId;
 
@@ -87,6 +88,7 @@ final class CommonHeadChecker implements StreamFeedListener {
         return mergedCheckpointId == getCheckpointId()
                 && checkpointIdAtRestore < getCheckpointId()
                 && publishedRevision == group.revisions.size() - 1
+                && !hasUnreadableRows
                 && publishedRows.equals(computeRows(simulation.source.getLastCommit()));
     }
 
@@ -178,6 +180,10 @@ final class CommonHeadChecker implements StreamFeedListener {
             shardRows.applyOperations(shard, head.checkpointId());
             publishedRows.putAll(shardRows.rows);
         }
+        hasUnreadableRows = publishedRows
+                .keySet()
+                .removeIf(row ->
+                        !PromiseChecker.isReadable(row, group.revisions.get(publishedRevision), group.revisions));
         if (simulation.source.findSentinelWrites(head.checkpointId() >> 16).stream()
                 .noneMatch(this::matchesCommit)) {
             throw new Violation("P2: the common checkpointId=%d with revision=%d is no state of the source: %s"

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Names the owners' buckets in a change of {@link ModelRules} with the production {@link PrefixMatcher}. */
@@ -29,16 +30,27 @@ final class ModelBucketNames {
 
     /** Returns the bucket names of {@code next}, by owner. */
     static List<String> matchNames(ModelRules previous, ModelRules next) {
+        return matchNames(
+                previous, next, (before, after) -> PrefixMatcher.matchPrefixes(before, after, next.revision(), true));
+    }
+
+    /** The names contain the number of the revision that stages {@code next}, because a cancellation can take the next number. */
+    static List<String> matchStagedNames(ModelRules previous, ModelRules next) {
+        return matchNames(
+                previous,
+                next,
+                (before, after) -> PrefixMatcher.matchIdenticalPrefixes(before, after, next.revision() - 1));
+    }
+
+    private static List<String> matchNames(
+            ModelRules previous, ModelRules next, BiFunction<Plan, Plan, Map<String, String>> matcher) {
         Set<String> collections = new TreeSet<>(Set.of(UNNAMED_COLLECTION));
         for (ModelRules rules : List.of(previous, next)) {
             collections.addAll(rules.collections().names());
             collections.addAll(rules.masksByCollection().keySet());
         }
-        Map<String, String> renames = PrefixMatcher.matchPrefixes(
-                createPlan(previous, previous.bucketNames(), collections),
-                createPlan(next, INITIAL, collections),
-                next.revision(),
-                true);
+        Map<String, String> renames = matcher.apply(
+                createPlan(previous, previous.bucketNames(), collections), createPlan(next, INITIAL, collections));
         return INITIAL.stream().map(name -> renames.getOrDefault(name, name)).toList();
     }
 
@@ -46,20 +58,22 @@ final class ModelBucketNames {
     private static Plan createPlan(ModelRules rules, List<String> bucketNames, Set<String> collections) {
         List<Plan.BucketSource> sources = new ArrayList<>();
         for (int owner = 0; owner < bucketNames.size(); owner++) {
-            sources.add(createSource(bucketNames, owner, ""));
+            sources.add(createSource(bucketNames, owner, "", rules.failingOwnerMask()));
             for (String collection : collections) {
                 if (rules.selectsRows(collection, owner)) {
-                    sources.add(createSource(bucketNames, owner, collection));
+                    sources.add(createSource(bucketNames, owner, collection, rules.failingOwnerMask()));
                 }
             }
         }
         return new Plan(sources, List.of(), new BsonTranscoder(new TimestampFormat('T', true), false));
     }
 
-    private static Plan.BucketSource createSource(List<String> bucketNames, int owner, String collection) {
+    private static Plan.BucketSource createSource(
+            List<String> bucketNames, int owner, String collection, int failingOwnerMask) {
         var query = new RowQuery(
                 new CollectionPattern(collection, false),
-                new Selection(List.of(), List.of(), List.of(new Expr.Literal((long) owner))),
+                new Selection(List.of(), List.of(), List.of(new Expr.Literal((long) owner), new Expr.Literal((long)
+                        (failingOwnerMask >> owner & 1)))),
                 1,
                 new Projection(null, List.of(), Projection.Wildcard.ALL_FIELDS));
         return new Plan.BucketSource(bucketNames.get(owner), query, "model", 0);

@@ -15,9 +15,11 @@ import io.sentinelsync.replicator.leader.RoundAwaitingCursor;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
+import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.replicator.protocol.KeyProbe;
+import io.sentinelsync.replicator.protocol.RevisionLayout;
 import io.sentinelsync.replicator.protocol.RulesChange;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
@@ -50,6 +52,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -90,7 +93,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         process = new ModelProcess(simulation, simulation.getWorkerOfLeaders().id);
         rules = stream.revisions.get(Math.max(
                 stream.oldestKnownRevision, stream.getProgress().rules().applied()));
-        router = new CursorRouter(stream.shardId, rules.id(), rules.collections(), this, process);
+        router = new CursorRouter(stream.shardId, rules.id(), rules.getCursorFilter(), this, process);
         electedAtSequence = simulation.source.getLastCommit().sequence;
         probeRandom = new SplittableRandom(loop.getNanos());
         lastEntryHash = stream.getState().head().position().hash();
@@ -253,6 +256,27 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
     }
 
+    @Override
+    public void pollStagedCollections(long pollId, Predicate<String> needsRanges) {
+        reportStagedPoll(pollId, process.callSource(() -> {
+            simulation.beforeStagedPoll.run();
+            CollectionPoll poll = simulation.source.pollCollections(rules.getCursorFilter(), Set.of());
+            return new CollectionPoll(
+                    poll.sentinel(),
+                    poll.collections(),
+                    poll.ranges().stream()
+                            .filter(range -> needsRanges.test(range.collection()))
+                            .toList(),
+                    poll.hasSilentChanges(),
+                    poll.postImageTimeout());
+        }));
+    }
+
+    @Override
+    public RevisionLayout getRevisionLayout() {
+        return rules.createLayout();
+    }
+
     /** Probes run throughout every scenario. Their delays have their own generator, so they shift no other random draw. */
     @Override
     public void probeKeys(KeyProbe probe) {
@@ -336,14 +360,18 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
         }
         ModelRules latest = stream.getLatestRules();
         if (latest.revision() > rules.revision() && loop.drawChance(0.5)) {
+            boolean includesSwitch = rules.staged() != null && stream.revisions.contains(rules.staged());
+            ModelRules base = includesSwitch ? rules.staged() : rules;
             requestRulesChange(
                     stream.shardId,
                     latest.id(),
                     new RulesChange(
                             latest.revision(),
                             latest.revision() + 1,
-                            collection -> rules.differsIn(latest, collection)
-                                    && simulation.defect != Defect.RULES_CHANGE_HAS_NO_SCOPE),
+                            collection -> base.differsIn(latest, collection)
+                                    && simulation.defect != Defect.RULES_CHANGE_HAS_NO_SCOPE,
+                            includesSwitch,
+                            latest.staged() == null ? 0 : latest.revision() + 2),
                     nowNanos);
         }
         protocol.onTimer(nowNanos);

@@ -11,6 +11,7 @@ import io.sentinelsync.replicator.log.CheckpointHistory;
 import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StagingState;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.source.CollectionFilter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -103,13 +105,48 @@ final class ModelStream implements IndexReader {
                 latest.isChecked()));
     }
 
-    private ModelRules createRevision(CollectionFilter collections, Map<String, Integer> masksByCollection) {
-        return new ModelRules(
+    /** Stages rules, which cancels the staging of others. */
+    void stageRules(CollectionFilter collections, Map<String, Integer> masksByCollection, int failingOwnerMask) {
+        ModelRules latest = getLatestRules();
+        ModelRules next = createRevision(collections, masksByCollection)
+                .withFailingOwners(failingOwnerMask)
+                .createCopy(StreamId.generate(simulation.loop.getRandom()), revisions.size() + 1, null);
+        addRevision(latest.createCopy(
                 StreamId.generate(simulation.loop.getRandom()),
                 revisions.size(),
-                collections,
-                getLatestRules().ownerMask(),
-                masksByCollection);
+                next.withBucketNames(ModelBucketNames.matchStagedNames(latest, next), latest.isChecked())));
+    }
+
+    void switchToStagedRules() {
+        addRevision(getLatestRules().staged());
+    }
+
+    void cancelStaging() {
+        addRevision(
+                getLatestRules().createCopy(StreamId.generate(simulation.loop.getRandom()), revisions.size(), null));
+    }
+
+    /** Returns the logged progress of the latest revision's staging. */
+    Optional<StagingState> findStagingState() {
+        return StagingState.readFrom(this, getLatestRules().revision());
+    }
+
+    /** Returns whether every shard has completed the scan for the staged rules. */
+    boolean isStagingComplete() {
+        return group.shards.stream()
+                .allMatch(shard -> shard.findStagingState()
+                        .filter(staging -> staging.completedOpId() > 0)
+                        .isPresent());
+    }
+
+    private ModelRules createRevision(CollectionFilter collections, Map<String, Integer> masksByCollection) {
+        return new ModelRules(
+                        StreamId.generate(simulation.loop.getRandom()),
+                        revisions.size(),
+                        collections,
+                        getLatestRules().ownerMask(),
+                        masksByCollection)
+                .withFailingOwners(getLatestRules().failingOwnerMask());
     }
 
     /** The leader and each spool learn of {@code rules} after their own delays. */
@@ -196,7 +233,7 @@ final class ModelStream implements IndexReader {
         checker.checkEntry(feedEntry, next.progress());
         ChangeCountChecker.checkEntry(
                 simulation.source,
-                revisions.get(next.progress().rules().applied()).collections(),
+                revisions.get(next.progress().rules().applied()).getCursorFilter(),
                 previousProgress,
                 next.progress());
         FeedEntry delivered = group.introduceDefect(shardId, feedEntry);

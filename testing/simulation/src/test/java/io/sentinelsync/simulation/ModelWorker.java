@@ -56,6 +56,9 @@ final class ModelWorker implements ScanWorker.ChunkSource {
 
     final Set<String> scannedCollections = new HashSet<>();
 
+    /** The collections whose reads time out. */
+    final Set<String> unreadableCollections = new HashSet<>();
+
     /** Replaces what this worker reads from the source. */
     UnaryOperator<Chunk> chunkTransform = chunk -> chunk;
 
@@ -127,6 +130,9 @@ final class ModelWorker implements ScanWorker.ChunkSource {
         return reader.callSource(() -> {
                     if (isCutOffFromSource) {
                         throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The node cannot reach the source.");
+                    }
+                    if (unreadableCollections.contains(range.collection())) {
+                        throw new SourceException(SourceError.SOURCE_TIMEOUT, "The read has timed out.");
                     }
                     if (allowsFilter && timesOutFilteredReads) {
                         throw new SourceException(SourceError.SOURCE_UNAVAILABLE, "The filtered read timed out.");

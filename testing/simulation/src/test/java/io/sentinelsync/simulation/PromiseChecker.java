@@ -58,7 +58,7 @@ final class PromiseChecker {
         }
     }
 
-    private record LoggedVersion(long version, int revision) {}
+    private record LoggedVersion(long version, int revision, boolean isRemoved) {}
 
     /** A null {@code version} is a removal. */
     private record RowChange(RowId row, String version) {}
@@ -245,16 +245,21 @@ final class PromiseChecker {
         }
     }
 
-    /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back, and only other rules repeat one. */
+    /** Also holds during snapshots, where writes may be merged. Only a restore from backup brings a version back, and only other rules repeat one, after its removal. */
     private void checkVersionOrder(Operation operation, int revision) {
         RowId row = RowId.fromOperation(operation);
-        if (operation.kind() == Operation.Kind.PUT && !source.wasRestored()) {
+        if (operation.kind() == Operation.Kind.REMOVE) {
+            loggedVersions.computeIfPresent(
+                    row, (unused, logged) -> new LoggedVersion(logged.version(), logged.revision(), true));
+        } else if (operation.kind() == Operation.Kind.PUT && !source.wasRestored()) {
             long version = Long.parseLong(operation.data().toUtf8());
-            LoggedVersion previous = loggedVersions.put(row, new LoggedVersion(version, revision));
+            LoggedVersion previous = loggedVersions.put(row, new LoggedVersion(version, revision, false));
             checkCondition(
                     previous == null
                             || version > previous.version()
-                            || (version == previous.version() && revision > previous.revision()),
+                            || (version == previous.version()
+                                    && revision > previous.revision()
+                                    && previous.isRemoved()),
                     () -> "P1: version=%d of %s follows version=%d".formatted(version, row, previous.version()));
         }
     }
@@ -309,7 +314,7 @@ final class PromiseChecker {
     private boolean isPublished(DocumentId document, ModelDocument version) {
         return computeRows(document.collection(), version)
                 .equals(Maps.filterKeys(
-                        publishedRows, row -> row.getDocumentId().equals(document)));
+                        getReadableRows(), row -> row.getDocumentId().equals(document)));
     }
 
     private String findProblem(Commit previous, Commit commit, List<RowChange> changes) {
@@ -338,7 +343,8 @@ final class PromiseChecker {
                 .collect(Collectors.toSet());
         Predicate<RowId> isCurrent = row -> staleDocuments.isEmpty() || !staleDocuments.contains(row.getDocumentId());
         var difference = Maps.difference(
-                Maps.filterKeys(computeRows(commit), isCurrent::test), Maps.filterKeys(publishedRows, isCurrent::test));
+                Maps.filterKeys(computeRows(commit), isCurrent::test),
+                Maps.filterKeys(getReadableRows(), isCurrent::test));
         return difference.areEqual() ? null : "P2: the source (left) and the checkpoint (right) are " + difference;
     }
 
@@ -351,9 +357,24 @@ final class PromiseChecker {
             String version =
                     operation.kind() == Operation.Kind.PUT ? operation.data().toUtf8() : null;
             publishedRows.compute(row, (unused, oldVersion) -> version);
-            changes.add(new RowChange(row, version));
+            if (isReadable(row, rules, revisions)) {
+                changes.add(new RowChange(row, version));
+            }
         }
         return changes;
+    }
+
+    /**
+     * Returns false for a row in a bucket that {@code published} does not name, in a stream that has staged rules.
+     * Such rows appear and disappear in the background. Convergence requires that none is left.
+     */
+    static boolean isReadable(RowId row, ModelRules published, List<ModelRules> revisions) {
+        return published.bucketNames().contains(row.bucket())
+                || revisions.stream().allMatch(rules -> rules.staged() == null);
+    }
+
+    private Map<RowId, String> getReadableRows() {
+        return Maps.filterKeys(publishedRows, row -> isReadable(row, rules, revisions));
     }
 
     private List<RowChange> computeChanges(Commit write) {

@@ -63,6 +63,13 @@ final class RandomScenario {
         return this;
     }
 
+    /** Makes the run also stage rules, cancel that, and replace the staged rules by others. */
+    RandomScenario withStagedRules() {
+        repeatWhileActive(
+                loop.drawElement(List.of(800, 3000)), new StagingCommands(simulation, COLLECTIONS)::runCommand);
+        return this;
+    }
+
     /** Makes the run also drop, rename and replace collections without events, close to requests. */
     RandomScenario withUnreportedChanges() {
         unreportedChanges =

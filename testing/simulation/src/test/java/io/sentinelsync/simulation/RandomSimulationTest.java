@@ -81,6 +81,29 @@ class RandomSimulationTest {
         runSeeds(Math.max(1, SEED_COUNT / (hasSpools ? 20 : 5)), hasSpools, RandomScenario::withUnreportedChanges);
     }
 
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWhileRulesAreStaged(boolean hasSpools) {
+        runSeeds(Math.max(1, SEED_COUNT / (hasSpools ? 25 : 8)), hasSpools, RandomScenario::withStagedRules);
+    }
+
+    @Test
+    void keepsPromisesWhileRulesAreStagedAndCollectionsChangeWithoutEvents() {
+        runSeeds(
+                Math.max(1, SEED_COUNT / 10),
+                false,
+                scenario -> scenario.withStagedRules().withUnreportedChanges());
+    }
+
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWithShardsWhileRulesAreStaged(boolean hasSpools) {
+        runSeeds(
+                Math.max(1, SEED_COUNT / (hasSpools ? 200 : 40)),
+                hasSpools,
+                scenario -> scenario.withShards().withStagedRules());
+    }
+
     @Test
     void keepsPromisesWhileRenamesFollowOut() {
         runSeeds(RENAME_SEED_COUNT, false, RandomScenario::withRenamesAfterOut);

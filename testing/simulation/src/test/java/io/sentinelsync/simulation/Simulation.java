@@ -70,6 +70,7 @@ final class Simulation {
     boolean dropsStamps;
     boolean dropsReports;
     RoundReport lastReport;
+    Runnable beforeStagedPoll = () -> {};
 
     /** Each stream that an operator deploys has one of these numbers of shards. */
     List<Integer> shardCounts = List.of(1);

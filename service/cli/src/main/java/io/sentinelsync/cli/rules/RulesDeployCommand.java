@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "deploy",
         description =
-                "Prints a plan and deploys FILE: in place if the change is small, and otherwise by a migration to a new stream.")
+                "Prints a plan and deploys FILE: within the stream if possible, and otherwise by a migration to a new one.")
 final class RulesDeployCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MILLIS = 1000;
     private static final int MAX_STALLED_POLLS = 30;
@@ -146,7 +146,7 @@ final class RulesDeployCommand implements Callable<Integer> {
         int exitStatus = RulesCommand.printOutcome(result.holdReason(), result.nextStep());
         boolean hasProgress = result.message() == null ? result.changed() : result.streamCreated() || result.inPlace();
         return exitStatus == 0 && hasProgress && !returnsAtOnce
-                ? printProgress(client, result.streamId(), result.version())
+                ? printProgress(client, result.streamId(), result.version(), result.inPlace())
                 : exitStatus;
     }
 
@@ -156,6 +156,7 @@ final class RulesDeployCommand implements Callable<Integer> {
         DeploymentPlan.Estimate estimate = plan.estimate();
         if (estimate != null) {
             printTables("kept", estimate.keptTables());
+            printTables("unchanged, which clients download again", estimate.resentTables());
             printTables("added", estimate.addedTables());
             printTables("changed", estimate.changedTables());
             printTables("removed", estimate.removedTables());
@@ -175,7 +176,8 @@ final class RulesDeployCommand implements Callable<Integer> {
     }
 
     /** Follows the stream until it serves {@code version} to its target share of users. Interrupting this does not affect the migration. */
-    private static int printProgress(AdminClient client, StreamId streamId, int version) throws InterruptedException {
+    private static int printProgress(AdminClient client, StreamId streamId, int version, boolean isInPlace)
+            throws InterruptedException {
         String lastLine = "";
         boolean hadTarget = false;
         for (int stalledPolls = 0; stalledPolls < MAX_STALLED_POLLS; Thread.sleep(POLL_INTERVAL_MILLIS)) {
@@ -196,7 +198,11 @@ final class RulesDeployCommand implements Callable<Integer> {
             if (migration != null && migration.holdReason() != null) {
                 return RulesCommand.printOutcome(migration.holdReason(), null);
             }
-            if (migration != null && migration.targetPercent() == 0 && (hadTarget || migration.retiresUnused())) {
+            boolean isDiscarded = isInPlace && stream != null && migration == null && stream.version() < version;
+            if (isDiscarded
+                    || (migration != null
+                            && migration.targetPercent() == 0
+                            && (hadTarget || migration.retiresUnused()))) {
                 System.err.println("The deployment was aborted or rolled back.");
                 return 1;
             }

@@ -1,9 +1,14 @@
 package io.sentinelsync.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableList;
+import io.sentinelsync.core.StreamId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,14 +51,64 @@ public record RulesHistory(
         return checked != null && checked.throughRevision() == latest ? checked.afterRevision() : latest;
     }
 
-    /** Starts a change to {@code rules}, whose names must satisfy I11. It replaces a held deployment. A rollback cannot itself be rolled back. */
+    /** Starts a change to {@code rules}, whose names must satisfy I11. It replaces a held or staged deployment. A rollback cannot itself be rolled back. */
     public RulesHistory withRevision(StreamRules rules, boolean isRollback) {
+        return addRevision(rules, isRollback ? null : getLatest().text());
+    }
+
+    /** Returns the deployment that is staged and has been neither published nor cancelled. */
+    @JsonIgnore
+    public StreamRules.@Nullable Staging getStaging() {
+        return getLatest().staging();
+    }
+
+    /** Starts to stage {@code rules}, whose number must be at least 2 above {@link StreamRules#getLastReservedRevision}. */
+    public RulesHistory withStaging(StreamRules rules, boolean acceptsRowLoss, boolean isRollback) {
+        var staging = new StreamRules.Staging(rules, acceptsRowLoss, isRollback);
+        return addRevision(copyLatest(rules, rules.revision() - 1, staging), rollbackText);
+    }
+
+    /** Lets the staged deployment switch without checks, and ends its hold. */
+    public RulesHistory withStagingConfirmed() {
+        StreamRules latest = getLatest();
+        StreamRules.Staging staging = requireNonNull(latest.staging());
+        List<StreamRules> updated = new ArrayList<>(revisions);
+        updated.set(
+                updated.size() - 1,
+                latest.createCopy(
+                        latest.id(),
+                        latest.revision(),
+                        new StreamRules.Staging(staging.rules(), true, staging.isRollback())));
+        return new RulesHistory(List.copyOf(updated), rollbackText, null, checked);
+    }
+
+    /** Starts the switch to the staged rules. */
+    public RulesHistory withStagingPublished() {
+        StreamRules.Staging staging = requireNonNull(getStaging());
+        return withRevision(staging.rules(), staging.isRollback());
+    }
+
+    /** Discards the held deployment and the staged one, whose rows the stream then removes. */
+    public RulesHistory withoutPendingDeployment() {
+        StreamRules.Staging staging = getStaging();
+        return staging == null
+                ? withHeld(null)
+                : addRevision(copyLatest(staging.rules(), getLatest().getLastReservedRevision(), null), rollbackText);
+    }
+
+    /** Derives the ID from the random one of {@code staged}, so that the transitions of a rule set need no random source. */
+    private StreamRules copyLatest(StreamRules staged, int revision, StreamRules.@Nullable Staging staging) {
+        return getLatest()
+                .createCopy(StreamId.generate(new SplittableRandom(staged.id().value() + revision)), revision, staging);
+    }
+
+    private RulesHistory addRevision(StreamRules rules, @Nullable String newRollbackText) {
         return new RulesHistory(
                 ImmutableList.<StreamRules>builder()
                         .addAll(revisions)
                         .add(rules)
                         .build(),
-                isRollback ? null : getLatest().text(),
+                newRollbackText,
                 null,
                 new CheckedRevisions(getLastUncheckedRevision(), rules.revision()));
     }

@@ -11,6 +11,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.plan.StagedChange;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.HashMap;
 import java.util.List;
@@ -175,6 +176,21 @@ public record StreamRecord(
                         new CompilerInput(rules.text(), rules.renamedPrefixes(), database),
                         input -> RulesCompiler.compileDeployedRules(input.text(), ruleSet, database)
                                 .renamePrefixes(input.renamedPrefixes()));
+    }
+
+    /** Returns the change that {@code rules} stages, if any. */
+    public Optional<StagedChange> findStagedChange(StreamRules rules, String database) {
+        return Optional.ofNullable(rules.staging())
+                .map(staging -> new StagedChange(
+                        compileRules(rules, database).getPlan(),
+                        compileRules(staging.rules(), database).getPlan()));
+    }
+
+    /** Compiles the queries that {@code rules} serves and those that it stages. The result selects documents, and must not resolve buckets. */
+    public CompiledRules compileSelection(StreamRules rules, String database) {
+        return findStagedChange(rules, database)
+                .map(change -> new CompiledRules(change.getUnion(), List.of()))
+                .orElseGet(() -> compileRules(rules, database));
     }
 
     public StreamRecord withSealRequested() {

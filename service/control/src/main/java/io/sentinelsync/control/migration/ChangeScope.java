@@ -38,7 +38,7 @@ record ChangeScope(CompiledRules before, CompiledRules after, Set<String> collec
     }
 
     /** Returns the data buckets whose names {@code before} lacks, so that clients download all their rows. */
-    List<DeploymentPlan.NewBuckets> listNewBuckets() {
+    private List<DeploymentPlan.NewBuckets> listNewBuckets() {
         Set<String> knownPrefixes =
                 before.getPlan().sources().stream().map(BucketSource::prefix).collect(Collectors.toSet());
         SetMultimap<String, String> tablesByPrefix = LinkedHashMultimap.create();
@@ -59,15 +59,25 @@ record ChangeScope(CompiledRules before, CompiledRules after, Set<String> collec
                 .toList();
     }
 
-    DeploymentPlan.Estimate createEstimate(List<DeploymentPlan.NewBuckets> newBuckets, long scanBytes, long sendBytes) {
+    /** Estimates a change within the stream or, if {@code isNewStream}, one after which all buckets are new. */
+    DeploymentPlan.Estimate createEstimate(boolean isNewStream, long scanBytes, long sendBytes) {
+        List<DeploymentPlan.NewBuckets> newBuckets = isNewStream ? List.of() : listNewBuckets();
         Set<OutputTable> previous = listTables(before, collections);
         Set<OutputTable> next = listTables(after, collections);
         Set<OutputTable> common = Sets.intersection(previous, next);
         Set<OutputTable> affected = collections.stream()
                 .flatMap(collection -> getDifference().listChangedTables(collection).stream())
                 .collect(Collectors.toSet());
+        Set<OutputTable> unchanged = Sets.difference(common, affected);
+        Set<OutputTable> resent = Sets.filter(
+                unchanged,
+                table -> !table.lookup()
+                        && (isNewStream
+                                || newBuckets.stream()
+                                        .anyMatch(buckets -> buckets.tables().contains(table.name()))));
         return new DeploymentPlan.Estimate(
-                formatNames(Sets.difference(common, affected)),
+                formatNames(Sets.difference(unchanged, resent)),
+                formatNames(resent),
                 formatNames(Sets.difference(next, previous)),
                 formatNames(Sets.intersection(common, affected)),
                 formatNames(Sets.difference(previous, next)),

@@ -1,34 +1,31 @@
 package io.sentinelsync.control.migration;
 
-import static java.util.Objects.requireNonNull;
-
-import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ServiceException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the comparison of one migration's versions in the background, and repeats it after a failure. Not thread-safe. */
+/** Runs the comparison of the versions of one migration or staged deployment in the background, and repeats it after a failure. Not thread-safe. */
 final class DeploymentCheck {
     /** Each attempt takes at least one tick of the controller, so the attempts outlast an election. */
     private static final int MAX_FAILURE_COUNT = 60;
 
-    private final BiFunction<StreamRecord, StreamRecord, CompletableFuture<List<String>>> comparator;
+    private final Function<RuleSetState, CompletableFuture<List<String>>> comparator;
     private @Nullable CompletableFuture<List<String>> comparison;
     private int failureCount;
 
-    /** {@code comparator} takes the active and the candidate stream, and returns the reasons to hold the migration. */
-    DeploymentCheck(BiFunction<StreamRecord, StreamRecord, CompletableFuture<List<String>>> comparator) {
+    /** {@code comparator} returns the reasons to hold the deployment. */
+    DeploymentCheck(Function<RuleSetState, CompletableFuture<List<String>>> comparator) {
         this.comparator = comparator;
     }
 
     /** Starts or continues the comparison. Once it has ended, returns the reasons to hold the migration, if any. */
     Optional<List<String>> pollHoldReasons(RuleSetState state) {
         if (comparison == null) {
-            comparison = comparator.apply(state.active(), requireNonNull(state.candidate()).stream());
+            comparison = comparator.apply(state);
         }
         if (!comparison.isDone()) {
             return Optional.empty();

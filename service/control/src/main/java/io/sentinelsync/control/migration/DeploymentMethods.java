@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.DeploymentPlan.Method;
 import io.sentinelsync.control.migration.DeploymentPlanner.Decision;
@@ -43,6 +45,11 @@ final class DeploymentMethods {
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
+            StreamRules.Staging staging = state.active().getLatestRules().staging();
+            if (staging != null) {
+                reason += " The deployment discards the staged version %d."
+                        .formatted(staging.rules().version());
+            }
             TokenPolicy policy = selectPolicy(state, request);
             checkHistoryHidden(metadata, state, existing.get(), policy);
             if (!policy.equals(state.tokenPolicy())) {
@@ -54,7 +61,7 @@ final class DeploymentMethods {
         checkEarlierPolicy(state, readPolicyHistory(metadata, state), request, rules);
         DeploymentPlan plan =
                 decideMethod(metadata, state, request, rules, true).plan();
-        return plan.method() == Method.IN_PLACE
+        return plan.method() != Method.MIGRATION
                 ? plan
                 : planNewStream(
                         plan.method(),
@@ -80,6 +87,7 @@ final class DeploymentMethods {
 
     Decision decideMethod(
             MetadataView metadata, RuleSetState state, DeployRequest request, SyncRules rules, boolean isDryRun) {
+        StreamRules.Staging staging = state.active().getLatestRules().staging();
         String reason;
         Integer shardCount = request.shardCount();
         if (shardCount != null && shardCount != state.active().shardCount()) {
@@ -96,6 +104,17 @@ final class DeploymentMethods {
                     "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
         } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
             reason = "The stream has lost data.";
+        } else if (staging != null
+                && computeFingerprint(state.getName(), staging.rules().text()).equals(rules.getFingerprint())) {
+            RulesHistory.HeldRules held = request.acceptRowLoss() ? null : state.getHeldRules();
+            return new Decision(
+                    new DeploymentPlan(
+                            Method.STAGED,
+                            "Version %d has these rules, and its staging continues."
+                                    .formatted(staging.rules().version()),
+                            null,
+                            held == null ? null : held.reason()),
+                    staging.rules());
         } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
             reason = "The stream has not completed its earlier changes in place.";
         } else {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason why it uses {@code method}
  * @param estimate null if the deployment scans nothing, or if the source could not be read
- * @param holdReason why a change in place would be held. A migration is checked only after its scan
+ * @param holdReason why a change in place would be held. A migration or a staged change is checked only after its scan
  */
 public record DeploymentPlan(
         Method method,
@@ -24,6 +24,7 @@ public record DeploymentPlan(
         UNCHANGED,
         FIRST_SNAPSHOT,
         IN_PLACE,
+        STAGED,
         MIGRATION;
 
         @JsonValue
@@ -39,13 +40,16 @@ public record DeploymentPlan(
     /**
      * The effect on the client tables and the lookups, and the work.
      *
-     * @param newBuckets what clients download in full after a change in place, also for tables that are kept. Empty for a
+     * @param keptTables those with unchanged rows that no client downloads again
+     * @param resentTables those with unchanged rows that clients download again, because their buckets are new. Releases before 0.6.0 list them as kept
+     * @param newBuckets what clients download in full after a change in place. Empty for a
      *     new stream, all of whose buckets are new. Releases before 0.6.0 omit it
      * @param scanBytes the size of the documents that are read from the source
      * @param sendBytes the size of the rows that are new to their buckets. Each client of a bucket downloads them
      */
     public record Estimate(
             List<String> keptTables,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> resentTables,
             List<String> addedTables,
             List<String> changedTables,
             List<String> removedTables,

@@ -1,17 +1,36 @@
 package io.sentinelsync.control.migration;
 
+import static java.util.Objects.requireNonNull;
+
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how new rules replace those of a stream. Methods block. */
 public interface DeploymentPlanner {
-    /** {@code rules} is the stream's next revision, and is null unless the plan is a change in place. */
-    record Decision(DeploymentPlan plan, @Nullable StreamRules rules) {}
+    /** {@code rules} is the stream's next revision, and is null unless the plan is a change in place or a staged one. */
+    record Decision(DeploymentPlan plan, @Nullable StreamRules rules) {
+        /** Starts or holds the change to {@code rules}. That cancels a staged deployment, unless it has those rules. */
+        RulesHistory applyTo(RulesHistory history, boolean acceptsRowLoss, boolean isRollback) {
+            StreamRules next = requireNonNull(rules);
+            StreamRules.Staging staging = history.getStaging();
+            if (staging != null && staging.rules().equals(next)) {
+                return acceptsRowLoss ? history.withStagingConfirmed() : history;
+            }
+            if (plan.holdReason() != null) {
+                return history.withoutPendingDeployment()
+                        .withHeld(new RulesHistory.HeldRules(next.text(), plan.holdReason()));
+            }
+            return plan.method() == DeploymentPlan.Method.STAGED
+                    ? history.withStaging(next, acceptsRowLoss, isRollback)
+                    : history.withRevision(next, isRollback);
+        }
+    }
 
     /**
-     * Plans a change in place, and runs its checks unless {@code acceptsRowLoss}. If the change is too large or cannot be
-     * planned, the decision is a migration.
+     * Plans a change in place, and runs its checks unless {@code acceptsRowLoss}. A change that is too large is staged.
+     * If it cannot be staged or planned, the decision is a migration.
      *
      * @param isDryRun whether the source must stay unchanged; otherwise the added collections get post-images
      */

@@ -44,7 +44,7 @@ public record Migration(
      * @param retireAfterSeconds how long a rollback stays possible after the last user has moved
      */
     public record Pace(double migrationSeconds, double retireAfterSeconds) {
-        private static final double CLIENTS_PER_SECOND = 500;
+        static final double CLIENTS_PER_SECOND = 500;
 
         public Pace {
             checkArgument(

@@ -33,7 +33,9 @@ public record MigrationCommand(
         if (history.held() != null) {
             return "confirm".equals(action) ? history.held().text() : null;
         }
-        return "rollback".equals(action) && state.getHeldPolicyChange() == null ? history.rollbackText() : null;
+        return "rollback".equals(action) && state.getHeldPolicyChange() == null && history.getStaging() == null
+                ? history.rollbackText()
+                : null;
     }
 
     /** Returns the next state, or throws MIGRATION_CONFLICT. {@code users} is for {@link #restoresTokenPolicy}. */
@@ -76,11 +78,19 @@ public record MigrationCommand(
     private RuleSetState applyToMigration(RuleSetState state) {
         Candidate candidate = state.candidate();
         RulesHistory history = state.active().getHistoryOrInitial();
+        if ((history.held() != null || history.getStaging() != null)
+                && ("abort".equals(action) || "rollback".equals(action))) {
+            return state.updateHistory(RulesHistory::withoutPendingDeployment);
+        }
         if (history.held() != null) {
-            if (!"abort".equals(action) && !"rollback".equals(action)) {
-                throw state.createConflict("is held. " + history.held().reason());
+            throw state.createConflict("is held. " + history.held().reason());
+        }
+        if (history.getStaging() != null) {
+            if (!"confirm".equals(action)) {
+                throw state.createConflict("has no migration, because its deployment is staged. "
+                        + RuleSetMessages.describeNextStep(state));
             }
-            return state.updateHistory(current -> current.withHeld(null));
+            return state.updateHistory(RulesHistory::withStagingConfirmed);
         }
         if (history.rollbackText() != null) {
             if (!"finish".equals(action)) {

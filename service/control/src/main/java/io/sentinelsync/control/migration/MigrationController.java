@@ -4,6 +4,8 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
@@ -53,8 +55,12 @@ public final class MigrationController implements AutoCloseable {
     private final EventLog events;
     private final Feeds feeds;
     private final StreamComparison comparison;
+    private final ClusterResources resources;
     private final SecureRandom random = new SecureRandom();
     private final Map<Set<StreamRecord>, MigrationPlanner> planners = new ConcurrentHashMap<>();
+    /** By the ID of the revision that stages a deployment. */
+    private final Map<StreamId, DeploymentCheck> stagingChecks = new ConcurrentHashMap<>();
+
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("migration"));
     private final ExecutorService comparisonExecutor =
@@ -63,7 +69,13 @@ public final class MigrationController implements AutoCloseable {
             Executors.newCachedThreadPool(DaemonThreads.createFactory("migration-step"));
     private final StepScheduler steps = new StepScheduler(stepExecutor, this::runStep);
 
-    public MigrationController(ClusterClient cluster, EventLog events, Feeds feeds, StreamComparison comparison) {
+    public MigrationController(
+            ClusterClient cluster,
+            EventLog events,
+            Feeds feeds,
+            StreamComparison comparison,
+            ClusterResources resources) {
+        this.resources = resources;
         this.comparison = comparison;
         this.cluster = cluster;
         this.events = events;
@@ -84,6 +96,11 @@ public final class MigrationController implements AutoCloseable {
                 : List.of();
         planners.keySet()
                 .retainAll(ruleSets.stream().map(RuleSetState::listStreams).toList());
+        stagingChecks
+                .keySet()
+                .retainAll(ruleSets.stream()
+                        .map(state -> state.active().getLatestRules().id())
+                        .toList());
         steps.startSteps(ruleSets.stream().map(RuleSetState::getName).collect(Collectors.toSet()), System.nanoTime());
     }
 
@@ -114,7 +131,37 @@ public final class MigrationController implements AutoCloseable {
             int publishedRevision = readPublishedRevision(state.active());
             next = state.updateHistory(history -> history.withPublished(publishedRevision));
         }
+        if (next.equals(state)
+                && state.active().getLatestRules().staging() != null
+                && RulesHold.findActive(cluster.metadata().getView(), state.getName())
+                        .isEmpty()) {
+            DeploymentCheck check = stagingChecks.computeIfAbsent(
+                    state.active().getLatestRules().id(), id -> new DeploymentCheck(this::startComparison));
+            next = StagingPlanner.planStep(state, observeStaging(state.active()), check::pollHoldReasons);
+        }
         commitStep(state, next);
+    }
+
+    private StagingPlanner.Observation observeStaging(StreamRecord stream) {
+        StreamStatus status =
+                new ReplicatorClient(cluster).getStatuses(stream).join().mergeStatuses();
+        StreamStatus.StagingProgress progress = status.staging();
+        if (progress == null || progress.completedOpId() == 0) {
+            return new StagingPlanner.Observation(
+                    progress,
+                    0,
+                    StagingCosts.findDiskShortage(resources.listDisks(), 0).orElse(null));
+        }
+        // The record lists only the staging revision once a checkpoint has had it.
+        boolean isReady = isCurrent(status) && stream.listRules().size() == 1;
+        return new StagingPlanner.Observation(
+                progress, isReady ? feeds.readLatestHead(stream).join().checkpointId() : 0, null);
+    }
+
+    private static boolean isCurrent(StreamStatus status) {
+        return status.state() == StreamState.STREAMING
+                && status.checkpointId() > 0
+                && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS;
     }
 
     /** Returns 0 if the stream has no leader, which must not delay the rebuild after a loss. */
@@ -146,8 +193,13 @@ public final class MigrationController implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<List<String>> startComparison(StreamRecord active, StreamRecord candidate) {
-        return CompletableFuture.supplyAsync(() -> comparison.listHoldReasons(active, candidate), comparisonExecutor);
+    private CompletableFuture<List<String>> startComparison(RuleSetState state) {
+        RuleSetState.Candidate candidate = state.candidate();
+        return CompletableFuture.supplyAsync(
+                () -> candidate == null
+                        ? comparison.listStagingHoldReasons(state.active())
+                        : comparison.listHoldReasons(state.active(), candidate.stream()),
+                comparisonExecutor);
     }
 
     private void recordEvents(RuleSetState previous, RuleSetState next, MetadataView result) {
@@ -159,6 +211,10 @@ public final class MigrationController implements AutoCloseable {
                             .formatted(
                                     previous.getName(),
                                     next.candidate().stream().id()));
+        }
+        RulesHistory.HeldRules heldRules = next.getHeldRules();
+        if (heldRules != null && !heldRules.equals(previous.getHeldRules())) {
+            events.recordEvent(ServerError.DEPLOYMENT_HELD, next.active().id(), heldRules.reason());
         }
         String holdReason = next.getHoldReason();
         if (holdReason != null && previous.getHoldReason() == null) {
@@ -193,9 +249,7 @@ public final class MigrationController implements AutoCloseable {
         ShardStatuses statuses = replicator.getStatuses(stream).join();
         StreamStatus status = statuses.mergeStatuses();
         return new StreamHealth(
-                status.state() == StreamState.STREAMING
-                        && status.checkpointId() > 0
-                        && status.lagMillis() <= StreamStatus.MAX_HEALTHY_LAG_MILLIS,
+                isCurrent(status),
                 stream.listShards().stream()
                         .anyMatch(shardId -> isBlocked(replicator, shardId, statuses.getStatus(shardId))),
                 false,

@@ -3,6 +3,7 @@ package io.sentinelsync.control.migration;
 import com.google.common.base.Ascii;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import java.math.BigDecimal;
@@ -32,6 +33,14 @@ public final class RuleSetMessages {
         }
         if (candidate != null) {
             return describeMigrationSteps(state, candidate);
+        }
+        StreamRules.Staging staging = state.active().getLatestRules().staging();
+        if (staging != null) {
+            return "All users switch to version %d once it is scanned%s. Until then, %s discards it."
+                    .formatted(
+                            staging.rules().version(),
+                            staging.acceptsRowLoss() ? "" : " and checked",
+                            formatCommand("abort", state.getName()));
         }
         return state.active().getHistoryOrInitial().rollbackText() == null
                 ? null
@@ -166,8 +175,23 @@ public final class RuleSetMessages {
     private static void describeHistoryChanges(RuleSetState before, RuleSetState after, List<String> sentences) {
         RulesHistory previous = before.active().getHistoryOrInitial();
         RulesHistory next = after.active().getHistoryOrInitial();
+        StreamRules.Staging oldStaging = previous.getStaging();
+        StreamRules.Staging newStaging = next.getStaging();
+        boolean keepsStaging =
+                oldStaging != null && newStaging != null && oldStaging.rules().equals(newStaging.rules());
+        if (oldStaging != null && !keepsStaging) {
+            sentences.add("Discarded the staged version %d."
+                    .formatted(oldStaging.rules().version()));
+        }
+        if (newStaging != null && !newStaging.equals(oldStaging)) {
+            sentences.add((keepsStaging ? "Accepted any loss of rows in version %d." : "Started to stage version %d.")
+                    .formatted(newStaging.rules().version()));
+        }
         if (!Objects.equals(previous.held(), next.held())) {
             if (previous.held() != null
+                    && oldStaging == null
+                    && (newStaging == null
+                            || !previous.held().text().equals(newStaging.rules().text()))
                     && !previous.held().text().equals(after.getLatestVersion().rulesText())) {
                 sentences.add("Discarded the held rules.");
             }

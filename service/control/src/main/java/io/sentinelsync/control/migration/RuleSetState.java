@@ -337,7 +337,7 @@ public record RuleSetState(
                 false,
                 null);
         // From now on, the operator's commands refer to the migration.
-        return updateHistory(history -> history.withHeld(null).withoutRollback())
+        return updateHistory(history -> history.withoutPendingDeployment().withoutRollback())
                 .withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
     }
 

@@ -166,7 +166,7 @@ public final class RuleSets {
      *
      * @param changed whether the deployment changed anything
      * @param streamCreated whether {@code streamId} is new
-     * @param inPlace whether the stream has started to change to {@code version} in place
+     * @param inPlace whether the stream has started to change to {@code version} in place, or to stage it
      * @param message what was changed. Releases before 0.3.0 omit it and {@code streamCreated}, and each of their
      *     changes creates a stream
      */
@@ -300,12 +300,12 @@ public final class RuleSets {
                 return changeInPlace(
                         initial.get(),
                         decision.plan().holdReason() == null
+                                        && decision.plan().method() == DeploymentPlan.Method.IN_PLACE
                                 ? policyHistory.withPolicy(rules.getFingerprint(), policy)
                                 : policyHistory.withPendingPolicy(rules.getFingerprint(), policy),
-                        decision.rules(),
-                        decision.plan().holdReason(),
+                        decision,
                         warnings,
-                        request.partialCheckpoints(),
+                        request,
                         isRollback);
             }
         }
@@ -353,36 +353,36 @@ public final class RuleSets {
     private DeployResult changeInPlace(
             RuleSetState initial,
             TokenPolicyHistory policyHistory,
-            StreamRules rules,
-            @Nullable String holdReason,
+            Decision decision,
             List<String> warnings,
-            @Nullable Boolean partialCheckpoints,
+            DeployRequest request,
             boolean isRollback) {
+        StreamRules rules = requireNonNull(decision.rules());
+        String holdReason = decision.plan().holdReason();
         String name = initial.getName();
         Transition transition = updateRuleSet(
                 name,
                 policyHistory,
                 new DeployedRules(rules.text(), initial.tokenPolicy()),
-                partialCheckpoints,
+                request.partialCheckpoints(),
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
                         .orElseThrow(() -> createConcurrentChangeError(name))
                         .withoutPolicyChange()
-                        .updateHistory(history -> holdReason == null
-                                ? history.withRevision(rules, isRollback)
-                                : history.withHeld(new RulesHistory.HeldRules(rules.text(), holdReason))));
+                        .updateHistory(history -> decision.applyTo(history, request.acceptRowLoss(), isRollback)));
         RuleSetState after = transition.after();
         StreamId streamId = after.active().id();
         String message = RuleSetMessages.describeChanges(requireNonNull(transition.before()), after);
-        if (holdReason == null) {
-            recordDeployment(after.active(), message);
-        } else {
+        boolean isChanged = !after.equals(transition.before());
+        if (isChanged && holdReason == null) {
+            recordDeployment(after.active(), rules.version(), message);
+        } else if (holdReason != null) {
             eventLog.recordEvent(ServerError.DEPLOYMENT_HELD, streamId, holdReason);
         }
         return new DeployResult(
                 streamId,
                 rules.version(),
-                !after.equals(transition.before()),
+                isChanged,
                 false,
                 holdReason == null,
                 warnings,
@@ -391,11 +391,11 @@ public final class RuleSets {
                 RuleSetMessages.describeNextStep(after));
     }
 
-    private void recordDeployment(StreamRecord stream, String message) {
+    private void recordDeployment(StreamRecord stream, int version, String message) {
         eventLog.recordEvent(
                 ServerError.RULES_DEPLOYED,
                 stream.id(),
-                "Deployed version=%d of ruleSet=%s. %s".formatted(stream.version(), stream.ruleSet(), message));
+                "Deployed version=%d of ruleSet=%s. %s".formatted(version, stream.ruleSet(), message));
     }
 
     /** Creates a stream for the rules, unless {@code existing} has them. */
@@ -454,7 +454,7 @@ public final class RuleSets {
                         .formatted(name, after.tokenPolicy().formatSettings())
                 : RuleSetMessages.describeChanges(transition.before(), after);
         if (existing.isEmpty()) {
-            recordDeployment(stream, message);
+            recordDeployment(stream, stream.version(), message);
         } else if (transition.before() != null
                 && !Objects.equals(transition.before().candidate(), after.candidate())) {
             eventLog.recordEvent(ServerError.MIGRATION_CHANGED, null, message);
@@ -657,7 +657,7 @@ public final class RuleSets {
                     candidate.withMigration(candidate.migration().withConfirmation()));
         }
         if (candidate == null || state.getLatestVersion().id().equals(stream.id())) {
-            return state.updateHistory(history -> history.withHeld(null));
+            return state.updateHistory(RulesHistory::withoutPendingDeployment);
         }
         if (state.isSealing() && !candidate.isRolledBack()) {
             throw createConcurrentChangeError(state.getName());

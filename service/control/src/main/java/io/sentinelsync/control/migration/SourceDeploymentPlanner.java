@@ -2,6 +2,9 @@ package io.sentinelsync.control.migration;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.DeploymentPlan.Estimate;
@@ -12,11 +15,14 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SourceReader;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.protocol.DisputedKeys;
+import io.sentinelsync.replicator.protocol.RevisionLayout;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.plan.Plan;
 import io.sentinelsync.rules.plan.PrefixMatcher;
+import io.sentinelsync.rules.plan.StagedChange;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.CollectionFilter;
@@ -30,7 +36,9 @@ import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
@@ -39,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans deployments from the documents of the source and the stream's stored rows. Thread-safe. */
 public final class SourceDeploymentPlanner implements DeploymentPlanner {
+    /** Until the fault tests of staging pass, a large change migrates unless this system property is true. */
+    public static final String TEST_PROPERTY = "sentinelsync.test.staging";
+
     /** At 9 s for each GB, this scan takes a fifth of the 2 s that confirmations may wait; see journal/rules-in-place.md. */
     private static final long MAX_SCAN_BYTES = 40 << 20;
 
@@ -60,12 +71,20 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     private static final Duration RATE_SAMPLE_DURATION = Duration.ofMillis(500);
 
     /** The size of a collection, extrapolated from its first documents. */
-    private record CollectionSize(long documentCount, long sourceBytes, long clientBytes) {}
+    private record CollectionSize(long documentCount, long sourceBytes, long clientBytes) {
+        CollectionSize addSize(CollectionSize other) {
+            return new CollectionSize(
+                    documentCount + other.documentCount,
+                    sourceBytes + other.sourceBytes,
+                    clientBytes + other.clientBytes);
+        }
+    }
 
     private final ClusterClient cluster;
     private final Source source;
     private final Feeds feeds;
     private final BucketReader storage;
+    private final ClusterResources resources;
     private final String database;
     private final long maxScanBytes;
 
@@ -75,12 +94,14 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             Source source,
             Feeds feeds,
             BucketReader storage,
+            ClusterResources resources,
             String database,
             long scanBytesPerSecond) {
         this.cluster = cluster;
         this.source = source;
         this.feeds = feeds;
         this.storage = storage;
+        this.resources = resources;
         this.database = database;
         maxScanBytes = scanBytesPerSecond == 0 ? MAX_SCAN_BYTES : Math.min(MAX_SCAN_BYTES, scanBytesPerSecond);
     }
@@ -116,14 +137,9 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                 : active.compileRules(active.getLatestRules(), database);
         try {
             ChangeScope scope = createScope(before, after);
-            List<CollectionSize> sizes = scope.collections().stream()
-                    .filter(after::readsCollection)
-                    .map(collection -> estimateSize(collection, after))
-                    .toList();
-            return scope.createEstimate(
-                    List.of(),
-                    sizes.stream().mapToLong(CollectionSize::sourceBytes).sum(),
-                    sizes.stream().mapToLong(CollectionSize::clientBytes).sum());
+            CollectionSize size = estimateSize(
+                    scope.collections().stream().filter(after::readsCollection).toList(), after);
+            return scope.createEstimate(true, size.sourceBytes(), size.clientBytes());
         } catch (ServiceException e) {
             return null;
         }
@@ -146,7 +162,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     }
 
     private Decision planChangeOnce(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
-        if (active.getLatestRules().revision() > Integer.MAX_VALUE - MAX_REVISION_STEP) {
+        if (active.getLatestRules().getLastReservedRevision() > Integer.MAX_VALUE - MAX_REVISION_STEP - 2) {
             return decideMigration("The stream has used up its revision numbers, and a new stream starts at 0.");
         }
         var replicator = new ReplicatorClient(cluster);
@@ -158,7 +174,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             return decideMigration("The stream has not completed its first snapshot.");
         }
         CommonHead head = feeds.readLatestHead(active).join();
-        StreamRules next = createRevision(active, rulesText);
+        StreamRules next = createRevision(active, rulesText, false);
         // The holds compare with what clients have, which precedes the latest rules while another change is in
         // progress.
         StreamRules published = active.findRevision(head.rules().published()).orElse(active.getLatestRules());
@@ -171,7 +187,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             cost.addCollection();
             cost.addDocuments(size.documentCount(), size.sourceBytes());
             if (cost.isExcessive(0)) {
-                return decideLargeChange(collection);
+                return planStaging(active, rulesText, collection, status, acceptsRowLoss, isDryRun);
             }
         }
         // The statistics of a collection can be wrong, so the read has the same limit.
@@ -179,7 +195,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         var preview = new ChangePreview(scope);
         for (String collection : collections) {
             if (!previewCollection(active.id(), collection, preview, cost)) {
-                return decideLargeChange(collection);
+                return planStaging(active, rulesText, collection, status, acceptsRowLoss, isDryRun);
             }
         }
         List<String> holdReasons = acceptsRowLoss
@@ -197,28 +213,102 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                         collections.isEmpty()
                                 ? "No document gets other rows, so nothing is scanned."
                                 : "The change is small: it scans only collections=%s.".formatted(collections),
-                        scope.createEstimate(scope.listNewBuckets(), cost.sourceBytes, preview.getSendBytes()),
+                        scope.createEstimate(false, cost.sourceBytes, preview.getSendBytes()),
                         holdReasons.isEmpty() ? null : RuleSetMessages.formatHold(active.ruleSet(), holdReasons)),
                 next);
     }
 
-    private StreamRules createRevision(StreamRecord active, String rulesText) {
+    /** Plans a change whose scan of {@code largeCollection} is too large to wait for. */
+    private Decision planStaging(
+            StreamRecord active,
+            String rulesText,
+            String largeCollection,
+            StreamStatus status,
+            boolean acceptsRowLoss,
+            boolean isDryRun) {
+        String cause = "In place, the scan of collection=%s would make confirmations wait for more than about 2 s."
+                .formatted(largeCollection);
+        if (!Boolean.getBoolean(TEST_PROPERTY)) {
+            return decideMigration(cause);
+        }
+        StreamRules next = createRevision(active, rulesText, true);
+        ChangeScope scope = createScope(
+                active.compileRules(active.getLatestRules(), database), active.compileRules(next, database));
+        var change = new StagedChange(scope.before().getPlan(), scope.after().getPlan());
+        Optional<String> obstacle = findStagingObstacle(active, status).or(change::findObstacle);
+        if (obstacle.isPresent()) {
+            return decideMigration("%s It cannot be staged, because %s.".formatted(cause, obstacle.get()));
+        }
+        RevisionLayout layout = RevisionLayout.fromRules(scope.before(), scope.after());
+        List<String> collections = scope.collections().stream()
+                .filter(collection -> layout.needsScan(collection, active.shardCount()))
+                .toList();
+        var additions = new CompiledRules(change.getAdditions(), List.of());
+        CollectionSize size = estimateSize(collections, additions);
+        Optional<String> shortage = acceptsRowLoss
+                ? Optional.empty()
+                : StagingCosts.findDiskShortage(resources.listDisks(), size.clientBytes());
+        if (!isDryRun && shortage.isEmpty()) {
+            enablePostImages(scope.after());
+        }
+        String reason =
+                "The stream scans collections=%s in the background, while it serves and confirms as before. All clients then switch in one checkpoint, and download only the new buckets."
+                                .formatted(collections)
+                        + StagingCosts.formatPaceAdvice(
+                                resources.countConnections(active.id()),
+                                () -> (double) size.clientBytes()
+                                        / Math.max(
+                                                1,
+                                                estimateSize(scope.collections(), scope.after())
+                                                        .clientBytes()));
+        return new Decision(
+                new DeploymentPlan(
+                        Method.STAGED,
+                        reason,
+                        scope.createEstimate(false, size.sourceBytes(), size.clientBytes()),
+                        shortage.map(problem -> RuleSetMessages.formatHold(active.ruleSet(), List.of(problem)))
+                                .orElse(null)),
+                next);
+    }
+
+    private Optional<String> findStagingObstacle(StreamRecord active, StreamStatus status) {
+        MetadataView metadata = cluster.metadata().getView();
+        if (!metadata.isEnabled(FeatureLevel.LEVEL_6)) {
+            return Optional.of("nodes of release 0.5.0 cannot stage rules");
+        }
+        if (RulesHold.findActive(metadata, active.ruleSet()).isPresent()) {
+            return Optional.of("the rule set is held after a restore");
+        }
+        return status.rejectedDocumentCount() > DisputedKeys.MAX_COUNT
+                ? Optional.of("the switch would have to read rejectedDocumentCount=%d documents again"
+                        .formatted(status.rejectedDocumentCount()))
+                : Optional.empty();
+    }
+
+    private StreamRules createRevision(StreamRecord active, String rulesText, boolean isStaged) {
         StreamRules latest = active.getLatestRules();
         var random = new SecureRandom();
         // A restore of the metadata can lose a revision that a log or a gateway still names.
-        // A random step keeps the next revision from taking its number.
-        int revision = Math.addExact(latest.revision(), 1 + random.nextInt(MAX_REVISION_STEP));
+        // A random step keeps the next revision from taking its number. The number below a staged revision's is that of
+        // its staging.
+        int revision =
+                Math.addExact(latest.getLastReservedRevision(), (isStaged ? 2 : 1) + random.nextInt(MAX_REVISION_STEP));
+        Plan previous = active.compileRules(latest, database).getPlan();
+        Plan next = RulesCompiler.compileRules(rulesText, active.ruleSet(), database)
+                .getPlan();
         return new StreamRules(
                 StreamId.generate(random),
                 revision,
                 latest.version() + 1,
                 rulesText,
-                PrefixMatcher.matchPrefixes(
-                        active.compileRules(latest, database).getPlan(),
-                        RulesCompiler.compileRules(rulesText, active.ruleSet(), database)
-                                .getPlan(),
-                        revision,
-                        !active.mayServeUncheckedHistory(cluster.metadata().getView())));
+                isStaged
+                        ? PrefixMatcher.matchIdenticalPrefixes(previous, next, revision)
+                        : PrefixMatcher.matchPrefixes(
+                                previous,
+                                next,
+                                revision,
+                                !active.mayServeUncheckedHistory(
+                                        cluster.metadata().getView())));
     }
 
     /** Fails if the source cannot replicate a collection, which would stall the stream that serves the clients. */
@@ -236,6 +326,12 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         if (timeout != null) {
             throw timeout;
         }
+    }
+
+    private CollectionSize estimateSize(Collection<String> collections, SyncRules rules) {
+        return collections.stream()
+                .map(collection -> estimateSize(collection, rules))
+                .reduce(new CollectionSize(0, 0, 0), CollectionSize::addSize);
     }
 
     private CollectionSize estimateSize(String collection, SyncRules rules) {
@@ -276,12 +372,6 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
     private static CollectionFilter createFilter(SyncRules rules) {
         return CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
-    }
-
-    private static Decision decideLargeChange(String collection) {
-        return decideMigration(
-                "In place, the scan of collection=%s would make confirmations wait for more than about 2 s."
-                        .formatted(collection));
     }
 
     private static Decision decideMigration(String reason) {

@@ -1,16 +1,21 @@
 package io.sentinelsync.control.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
+import io.sentinelsync.replicator.StagedRows;
+import io.sentinelsync.replicator.protocol.DisputedKeys;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.storage.BucketReader;
 import io.sentinelsync.storage.ReadPoint;
 import io.sentinelsync.stream.feed.Feeds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -56,6 +61,35 @@ public final class StreamComparison {
                 new UserLosses.Version(activeRules, openContents(active)),
                 new UserLosses.Version(candidateRules, openContents(candidate)));
         return Stream.concat(reasons.stream(), userReasons.stream()).toList();
+    }
+
+    /** Returns the reasons not to switch to the rules that {@code stream} has staged completely. */
+    List<String> listStagingHoldReasons(StreamRecord stream) {
+        StreamRules latest = stream.getLatestRules();
+        CompiledRules served = stream.compileRules(latest, database);
+        CompiledRules staged =
+                stream.compileRules(requireNonNull(latest.staging()).rules(), database);
+        var replicator = new ReplicatorClient(cluster);
+        var servedCounts = replicator.estimateRowCounts(stream.id());
+        StagedRows rows = replicator.inspectStagedRows(stream.id()).join();
+        List<String> reasons = new ArrayList<>();
+        if (rows.rejectedDocument() != null) {
+            reasons.add("The new rules would remove a served document from every bucket, because they reject "
+                    + rows.rejectedDocument());
+        }
+        if (rows.disputedCount() > DisputedKeys.MAX_COUNT) {
+            reasons.add(
+                    "One of the versions rejects over %d documents, so confirmations would wait for another scan at the switch. --migrate avoids that."
+                            .formatted(DisputedKeys.MAX_COUNT));
+        }
+        reasons.addAll(RowLosses.describeLosses(
+                new RowLosses.Version(served, servedCounts.join()), new RowLosses.Version(staged, rows.rowCounts())));
+        BucketContents contents = openContents(stream);
+        reasons.addAll(UserLosses.describeLosses(
+                new UserSampler(cluster).sampleConnectedOrRecentUsers(stream.ruleSet()),
+                new UserLosses.Version(served, contents),
+                new UserLosses.Version(staged, contents)));
+        return reasons;
     }
 
     private StreamRules findPublishedRules(StreamRecord stream) {

@@ -1,20 +1,23 @@
 package io.sentinelsync.control.status;
 
 import static io.sentinelsync.control.migration.RuleSetMessages.formatPercent;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.Migration;
 import io.sentinelsync.control.migration.RuleSetMessages;
 import io.sentinelsync.control.migration.RuleSetState;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.stream.StreamState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The migration to a candidate stream or, on an active stream, a change in place or a held deployment.
+ * The migration to a candidate stream or, on an active stream, a change in place, or a staged or held deployment.
  *
  * @param rollbackSeconds a lower bound on the rest of the rollback window; null unless the old version will be retired
  * @param description what the migration is doing or waiting for, as the command line and the dashboard show it
@@ -36,7 +39,8 @@ public record MigrationView(
     }
 
     /** Returns null if the active stream of {@code ruleSet} has nothing to show. */
-    static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
+    static @Nullable MigrationView fromActive(RuleSetState ruleSet, StreamStatus.@Nullable StagingProgress progress) {
+        StreamRules latest = ruleSet.active().getLatestRules();
         RulesHistory.HeldRules heldRules = ruleSet.getHeldRules();
         String holdReason = heldRules == null ? ruleSet.getTokenPolicyHoldReason() : heldRules.reason();
         String description;
@@ -45,6 +49,8 @@ public record MigrationView(
                     ? "A change of audience or required claim is held"
                     : "Version %d is held until confirmed"
                             .formatted(ruleSet.active().version() + 1);
+        } else if (latest.staging() != null) {
+            description = describeStaging(latest, progress);
         } else if (ruleSet.isChangingInPlace() && ruleSet.candidate() == null) {
             description =
                     "Changing in place to version %d".formatted(ruleSet.active().version());
@@ -53,6 +59,20 @@ public record MigrationView(
         }
         return new MigrationView(
                 0, false, false, 0, null, null, holdReason, description, RuleSetMessages.describeNextStep(ruleSet));
+    }
+
+    private static String describeStaging(StreamRules rules, StreamStatus.@Nullable StagingProgress progress) {
+        String subject = "Staging version %d: "
+                .formatted(requireNonNull(rules.staging()).rules().version());
+        if (progress == null || progress.revision() != rules.revision()) {
+            return subject + "waiting for the scan to start";
+        }
+        if (progress.completedOpId() > 0) {
+            return subject + "comparing the two versions before the switch";
+        }
+        return subject
+                + "%.0f%% scanned (%d MB)".formatted(100 * progress.fraction(), progress.scannedBytes() / 1_000_000)
+                + (progress.problem().isEmpty() ? "" : ". " + progress.problem());
     }
 
     static MigrationView fromCandidate(RuleSetState ruleSet, Candidate candidate, StreamState state) {
@@ -98,5 +118,9 @@ public record MigrationView(
                     : "All users have moved; the old version will be deleted";
         }
         return candidate.isRolledBack() ? "Rolled back" : "Waiting for the operator at %s of users".formatted(share);
+    }
+
+    static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
+        return fromActive(ruleSet, null);
     }
 }

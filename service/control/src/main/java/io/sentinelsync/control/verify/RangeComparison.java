@@ -4,6 +4,7 @@ import static java.util.Comparator.naturalOrder;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
@@ -135,7 +136,8 @@ final class RangeComparison {
         pages.stream()
                 .flatMap(page -> page.documents().stream())
                 .filter(document -> compared.containsKey(document.key()))
-                .forEach(document -> IndexRecords.decodeRows(document.indexRecord())
+                .forEach(document -> Maps.filterKeys(
+                                IndexRecords.decodeRows(document.indexRecord()), row -> rules.fillsBucket(row.bucket()))
                         .forEach((row, hash) -> matcher.addStoredRow(row.bucket(), row.rowKey(), hash)));
         return compared.end();
     }

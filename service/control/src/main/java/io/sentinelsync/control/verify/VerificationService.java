@@ -122,10 +122,11 @@ public final class VerificationService implements AutoCloseable {
         try (var matcher = new RowMatcher(new DiskRowRecords(resources, scratchDirectory));
                 var comparison = new SourceComparison(source, feeds, stream, rules, matcher)) {
             comparison.scanSource(findings::addSourceDocuments);
-            compareReplicas(
-                    stream,
-                    findings,
-                    row -> matcher.addStoredRow(row.bucket(), row.key().encode(), row.dataHash()));
+            compareReplicas(stream, findings, row -> {
+                if (rules.fillsBucket(row.bucket())) {
+                    matcher.addStoredRow(row.bucket(), row.key().encode(), row.dataHash());
+                }
+            });
             findings.addChangedRows(comparison.compareRows(findings::addDifference));
         }
     }

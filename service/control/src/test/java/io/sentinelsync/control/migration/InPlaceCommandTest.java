@@ -293,7 +293,7 @@ class InPlaceCommandTest {
         return ruleSets.deployRules("north", createRequest(column, null, false), 0);
     }
 
-    private static DeployRequest createRequest(String column, List<String> audiences, boolean migrates) {
+    static DeployRequest createRequest(String column, List<String> audiences, boolean migrates) {
         return new DeployRequest(
                 "{config: {edition: 3}, streams: {s: {query: 'SELECT _id AS id, %s_column FROM jobs'}}}"
                         .formatted(column),

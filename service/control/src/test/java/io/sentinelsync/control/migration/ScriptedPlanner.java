@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Plans every change in place, and holds the rules that contain the column {@code typo}. */
+/** Stages the rules that contain the column {@code large}, plans other changes in place, and holds the rules with the column {@code typo}. */
 final class ScriptedPlanner implements DeploymentPlanner {
     final List<String> checkedDatabases = new ArrayList<>();
 
@@ -21,15 +21,16 @@ final class ScriptedPlanner implements DeploymentPlanner {
     @Override
     public Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
         StreamRules latest = active.getLatestRules();
+        boolean isStaged = rulesText.contains("large");
         return new Decision(
                 new DeploymentPlan(
-                        Method.IN_PLACE,
+                        isStaged ? Method.STAGED : Method.IN_PLACE,
                         "",
                         null,
                         rulesText.contains("typo") && !acceptsRowLoss ? "Rows would be lost." : null),
                 new StreamRules(
                         new StreamId(100 + latest.revision()),
-                        latest.revision() + 1,
+                        latest.getLastReservedRevision() + (isStaged ? 2 : 1),
                         latest.version() + 1,
                         rulesText,
                         Map.of()));

@@ -15,6 +15,7 @@ public final class IndexKeys {
     private static final byte STATE = 0;
     private static final byte DOCUMENT = 1;
     private static final byte REJECTION = 2;
+    private static final byte DISPUTE = 3;
 
     public static final Bytes APPLIED_STATE = Bytes.wrap(new byte[] {STATE, 0});
     public static final Bytes SCAN_PLAN = Bytes.wrap(new byte[] {STATE, 1});
@@ -26,12 +27,17 @@ public final class IndexKeys {
 
     public static final Bytes REQUIRED_CHECK = Bytes.wrap(new byte[] {STATE, 13});
 
+    public static final Bytes STAGING_STATE = Bytes.wrap(new byte[] {STATE, 20});
+    public static final Bytes SWEEP_POSITIONS = Bytes.wrap(new byte[] {STATE, 21});
     private static final byte CHECKPOINT = 12;
 
     private static final Bytes REFERENCE_KEY_PREFIX = Bytes.wrap(new byte[] {STATE, 9});
     private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});
     public static final Bytes REJECTIONS_START = Bytes.wrap(new byte[] {REJECTION});
     public static final Bytes REJECTIONS_END = Bytes.wrap(new byte[] {REJECTION + 1});
+
+    public static final Bytes DISPUTES_START = Bytes.wrap(new byte[] {DISPUTE});
+    public static final Bytes DISPUTES_END = Bytes.wrap(new byte[] {DISPUTE + 1});
 
     private IndexKeys() {}
 
@@ -55,8 +61,17 @@ public final class IndexKeys {
 
     /** Returns the key that holds the cause of the rejection of the document at {@code indexKey}. */
     public static Bytes toRejectionKey(Bytes indexKey) {
+        return replaceType(indexKey, REJECTION);
+    }
+
+    /** Returns the key that exists while the record at {@code indexKey} satisfies {@link IndexRecords#isDisputed}. */
+    public static Bytes toDisputeKey(Bytes indexKey) {
+        return replaceType(indexKey, DISPUTE);
+    }
+
+    private static Bytes replaceType(Bytes indexKey, byte type) {
         return new BinaryWriter(indexKey.length())
-                .writeByte(REJECTION)
+                .writeByte(type)
                 .writeRaw(indexKey.slice(1, indexKey.length() - 1))
                 .toBytes();
     }

@@ -4,11 +4,14 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.stream.RowKey;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,47 @@ public final class IndexRecords {
     /** Identifies a row in a bucket. */
     public record RowLocation(String bucket, Bytes rowKey) {}
 
+    /** The bucket of a row that exists only in the index, and becomes no operation. */
+    public static final String NO_BUCKET = "";
+
+    /** The record of a document without rows whose key the index must keep. */
+    public static final Bytes PLACEHOLDER = encodeRows(List.of(new Row(NO_BUCKET, Bytes.EMPTY, Bytes.EMPTY, 0)));
+
+    private static final long DISPUTE_HASH = 1;
+
     private IndexRecords() {}
+
+    /** Returns the row that precedes all others of a document which the served or the staged rules reject because of {@code cause}. */
+    public static Row createDisputeRow(String cause) {
+        return new Row(NO_BUCKET, new RowKey("", cause, "").encode(), Bytes.EMPTY, DISPUTE_HASH);
+    }
+
+    public static boolean isDisputed(@Nullable Bytes record) {
+        if (record == null || isRejection(record)) {
+            return false;
+        }
+        var reader = new BinaryReader(record);
+        reader.readVarInt();
+        return reader.readLong() == DISPUTE_HASH
+                && new BinaryReader(skipHashes(record)).readString().equals(NO_BUCKET);
+    }
+
+    /** Returns the value of a disputed record's {@link IndexKeys#toDisputeKey}: a string that is the cause, or empty if the record has no served rows. */
+    public static Bytes encodeDisputeCause(Bytes record) {
+        List<Row> rows = decodeWithoutData(record);
+        return new BinaryWriter()
+                .writeString(
+                        rows.size() > 1 ? RowKey.decode(rows.get(0).rowKey()).id() : "")
+                .toBytes();
+    }
+
+    /** Returns the record of the rows whose bucket satisfies {@code condition}, or null if there are none. */
+    public static @Nullable Bytes retainRows(Bytes record, Predicate<String> condition) {
+        List<Row> rows = decodeWithoutData(record).stream()
+                .filter(row -> condition.test(row.bucket()))
+                .toList();
+        return rows.isEmpty() ? null : encodeRows(rows);
+    }
 
     /** Writes the hashes before the locations, so that {@link #haveSameLocations} is one comparison. */
     public static Bytes encodeRows(List<Row> rows) {
@@ -65,20 +108,28 @@ public final class IndexRecords {
         return readRows(new BinaryReader(record));
     }
 
-    /** Returns the tables for which the shard that has {@code record} counts its document. */
-    static Set<OutputTable> decodeCountedTables(Bytes record) {
-        var reader = new BinaryReader(record);
+    /** Returns the tables for which the shard that has {@code record} counts its document, in the buckets that satisfy {@code condition}. */
+    static Set<OutputTable> decodeCountedTables(Bytes record, Predicate<String> condition) {
         Set<OutputTable> counted = new HashSet<>();
-        for (RowLocation row : readRows(reader).keySet()) {
-            int uncountedMask = reader.hasRemaining() ? reader.readByte() : 0;
-            List<OutputTable> tables = Row.listCountedTables(row.bucket(), row.rowKey());
+        for (Row row : decodeWithoutData(record)) {
+            List<OutputTable> tables =
+                    condition.test(row.bucket()) ? Row.listCountedTables(row.bucket(), row.rowKey()) : List.of();
             for (int index = 0; index < tables.size(); index++) {
-                if ((uncountedMask & 1 << index) == 0) {
+                if ((row.uncountedMask() & 1 << index) == 0) {
                     counted.add(tables.get(index));
                 }
             }
         }
         return counted;
+    }
+
+    private static List<Row> decodeWithoutData(Bytes record) {
+        var reader = new BinaryReader(record);
+        List<Row> rows = new ArrayList<>();
+        readRows(reader)
+                .forEach((row, hash) -> rows.add(new Row(
+                        row.bucket(), row.rowKey(), Bytes.EMPTY, hash, reader.hasRemaining() ? reader.readByte() : 0)));
+        return rows;
     }
 
     private static Map<RowLocation, Long> readRows(BinaryReader reader) {

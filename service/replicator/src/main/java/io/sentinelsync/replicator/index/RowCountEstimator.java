@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 
 /**
@@ -34,18 +35,21 @@ public final class RowCountEstimator {
     private record KeyRange(Bytes start, Bytes end, double low, double high) {}
 
     private final IndexReader index;
+    private final Predicate<String> countsBucket;
     private final ToLongBiFunction<Bytes, Bytes> byteEstimator;
     private final Map<OutputTable, Double> rowCounts = new HashMap<>();
 
-    private RowCountEstimator(IndexReader index, ToLongBiFunction<Bytes, Bytes> byteEstimator) {
+    private RowCountEstimator(
+            IndexReader index, ToLongBiFunction<Bytes, Bytes> byteEstimator, Predicate<String> countsBucket) {
+        this.countsBucket = countsBucket;
         this.index = index;
         this.byteEstimator = byteEstimator;
     }
 
     /** Blocks. {@code byteEstimator} returns the approximate size of a key range without reading it. */
     public static Map<OutputTable, Long> estimateRowCounts(
-            IndexReader index, ToLongBiFunction<Bytes, Bytes> byteEstimator) {
-        var estimator = new RowCountEstimator(index, byteEstimator);
+            IndexReader index, ToLongBiFunction<Bytes, Bytes> byteEstimator, Predicate<String> countsBucket) {
+        var estimator = new RowCountEstimator(index, byteEstimator, countsBucket);
         List<String> collections = IndexKeys.listCollections(index);
         for (String collection : collections) {
             estimator.sampleCollection(
@@ -92,7 +96,8 @@ public final class RowCountEstimator {
 
     private void countRange(Bytes start, Bytes end, double weight) {
         index.visitRange(start, end, (key, record) -> {
-            IndexRecords.decodeCountedTables(record).forEach(table -> rowCounts.merge(table, weight, Double::sum));
+            IndexRecords.decodeCountedTables(record, countsBucket)
+                    .forEach(table -> rowCounts.merge(table, weight, Double::sum));
             return true;
         });
     }

@@ -10,6 +10,7 @@ import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.replicator.protocol.RulesChange;
 import io.sentinelsync.replicator.protocol.StreamEffects;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
@@ -65,6 +66,13 @@ public abstract class ProtocolDriver implements StreamEffects {
     @Override
     public final void avoidWorker(NodeId worker) {
         getScans().avoidWorker(worker);
+    }
+
+    protected final void reportStagedPoll(long pollId, CompletableFuture<CollectionPoll> result) {
+        reportOutcome(
+                result,
+                (poll, nowNanos) -> getProtocol().onStagedPollCompleted(pollId, poll, nowNanos),
+                (failure, nowNanos) -> getProtocol().onStagedPollFailed(pollId, failure, nowNanos));
     }
 
     /** Passes {@code change}, whose rules have {@code rulesId}, to the protocol. Call it periodically while the change is due. */

@@ -23,6 +23,7 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamStateMachine;
 import io.sentinelsync.replicator.protocol.KeyProbe;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
+import io.sentinelsync.replicator.protocol.RevisionLayout;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
@@ -43,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -243,6 +245,20 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
                         context.resources().getBlockingPool()),
                 (poll, nowNanos) -> protocol.onPollCompleted(pollId, poll, nowNanos),
                 (failure, nowNanos) -> protocol.onPollFailed(pollId, failure, nowNanos));
+    }
+
+    @Override
+    public void pollStagedCollections(long pollId, Predicate<String> needsRanges) {
+        reportStagedPoll(
+                pollId,
+                CompletableFuture.supplyAsync(
+                        () -> source.pollStagedCollections(needsRanges, scans),
+                        context.resources().getBlockingPool()));
+    }
+
+    @Override
+    public RevisionLayout getRevisionLayout() {
+        return source.getLayout();
     }
 
     @Override

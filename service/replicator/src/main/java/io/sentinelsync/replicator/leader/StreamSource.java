@@ -9,12 +9,13 @@ import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.CollectionPoll;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.replicator.protocol.RevisionLayout;
 import io.sentinelsync.replicator.protocol.RulesChange;
 import io.sentinelsync.replicator.protocol.StreamEvent;
 import io.sentinelsync.replicator.scan.CollectionSplitter;
 import io.sentinelsync.replicator.scan.ScanClient;
+import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.plan.PlanDifference;
-import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.CatalogCheck;
@@ -31,17 +32,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** The source as one revision of a stream's rules sees it. Thread-safe; every method can block. */
 public final class StreamSource {
     private final ShardId shardId;
     private final StreamRules streamRules;
-    private final CompiledRules rules;
+    private final RevisionLayout layout;
     private final String database;
     private final Source source;
     private final IngestService ingest;
     private final CollectionSplitter splitter;
+
+    /** The collections of the served rules. */
     private final CollectionFilter filter;
+
+    /** The collections and documents of the served and the staged rules. */
+    private final CollectionFilter cursorFilter;
+
     private final DocumentEvaluator evaluator;
 
     public StreamSource(
@@ -56,12 +64,16 @@ public final class StreamSource {
         source = context.source();
         ingest = context.ingest();
         splitter = context.scans().getSplitter();
-        rules = stream.compileRules(streamRules, database);
-        filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
-                .withDocumentFilters(rules::getScanFilter);
+        layout = RevisionLayout.fromRules(stream, streamRules, database);
+        filter = createFilter(stream.compileRules(streamRules, database));
+        cursorFilter = layout.isStaging()
+                ? createFilter(stream.compileSelection(streamRules, database)).withRequired(filter)
+                : filter;
         Metadata metadata = context.cluster().metadata();
-        evaluator = new DocumentEvaluator(
-                        rules::evaluateDocument,
+        evaluator = DocumentEvaluator.createForRevision(
+                        stream,
+                        streamRules,
+                        database,
                         () -> SentinelEpoch.readFrom(metadata.getView()),
                         () -> SentinelEpoch.readFrom(metadata.readLatest().join()))
                 .withShard(shardId)
@@ -70,6 +82,15 @@ public final class StreamSource {
                         : latest)
                 .withCompression(new RowCompressor(
                         shardId.getStreamId(), metadata, context.resources().getBlockingPool())::compressRow);
+    }
+
+    private static CollectionFilter createFilter(SyncRules rules) {
+        return CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes())
+                .withDocumentFilters(rules::getScanFilter);
+    }
+
+    RevisionLayout getLayout() {
+        return layout;
     }
 
     CollectionFilter getFilter() {
@@ -82,18 +103,26 @@ public final class StreamSource {
 
     /** Returns the change from this object's rules to the latest ones of {@code stream}, unless those are no later. */
     Optional<RulesChange> findRulesChange(StreamRecord stream) {
-        return Optional.of(stream.getLatestRules())
-                .filter(latest -> latest.revision() > streamRules.revision())
-                .map(latest -> new RulesChange(
-                        latest.revision(),
-                        latest.version(),
-                        new PlanDifference(
-                                rules.getPlan(),
-                                stream.compileRules(latest, database).getPlan())::affectsCollection));
+        StreamRules latest = stream.getLatestRules();
+        if (latest.revision() <= streamRules.revision()) {
+            return Optional.empty();
+        }
+        Optional<StreamRules> switched = Optional.ofNullable(streamRules.staging())
+                .flatMap(staging -> stream.findRules(staging.rules().id()));
+        var difference = new PlanDifference(
+                stream.compileRules(switched.orElse(streamRules), database).getPlan(),
+                stream.compileRules(latest, database).getPlan());
+        StreamRules.Staging staging = latest.staging();
+        return Optional.of(new RulesChange(
+                latest.revision(),
+                latest.version(),
+                difference::affectsCollection,
+                switched.isPresent(),
+                staging == null ? 0 : staging.rules().version()));
     }
 
     CursorRouter createRouter() {
-        return ingest.createRouter(shardId, streamRules.id(), filter);
+        return ingest.createRouter(shardId, streamRules.id(), cursorFilter);
     }
 
     List<StreamEvent> evaluateEvents(List<ChangeEvent> events) {
@@ -105,10 +134,17 @@ public final class StreamSource {
     }
 
     CollectionPoll pollCollections(Set<String> knownNames, ScanClient scans) {
-        CollectionListing listing = source.listCollections(filter);
+        return createPoll(source.listCollections(filter), collection -> !knownNames.contains(collection), scans);
+    }
+
+    CollectionPoll pollStagedCollections(Predicate<String> needsRanges, ScanClient scans) {
+        return createPoll(source.listCollections(cursorFilter.withRequired(null)), needsRanges, scans);
+    }
+
+    private CollectionPoll createPoll(CollectionListing listing, Predicate<String> needsRanges, ScanClient scans) {
         List<PendingRange> ranges = new ArrayList<>();
         for (CollectionInfo collection : listing.collections()) {
-            if (!knownNames.contains(collection.name())) {
+            if (needsRanges.test(collection.name())) {
                 ranges.addAll(splitter.splitCollection(collection, scans));
             }
         }

@@ -67,9 +67,10 @@ public record ScanPlan(
 
     public static ScanPlan readFrom(IndexReader index) {
         Bytes stored = index.readValue(IndexKeys.SCAN_PLAN);
-        if (stored == null) {
-            return new ScanPlan(FIRST_SNAPSHOT, Map.of(), List.of(), 0, 0, 0);
-        }
+        return stored == null ? new ScanPlan(FIRST_SNAPSHOT, Map.of(), List.of(), 0, 0, 0) : decode(stored);
+    }
+
+    static ScanPlan decode(Bytes stored) {
         var reader = new BinaryReader(stored);
         boolean hasChannels = reader.readVersion("scan plan", FORMAT_VERSION) > 1;
         return new ScanPlan(
@@ -82,7 +83,11 @@ public record ScanPlan(
     }
 
     public IndexChange toIndexChange() {
-        BinaryWriter writer = new BinaryWriter()
+        return new IndexChange(IndexKeys.SCAN_PLAN, encode());
+    }
+
+    Bytes encode() {
+        return new BinaryWriter()
                 .writeByte(FORMAT_VERSION)
                 .writeString(reason.code())
                 .writeString(reason.message())
@@ -92,8 +97,8 @@ public record ScanPlan(
                 .writeList(ranges, PendingRange::writeTo)
                 .writeVarLong(estimatedDocumentCount)
                 .writeVarLong(scannedDocumentCount)
-                .writeVarLong(scannedBytes);
-        return new IndexChange(IndexKeys.SCAN_PLAN, writer.toBytes());
+                .writeVarLong(scannedBytes)
+                .toBytes();
     }
 
     public double estimateCompletedFraction() {

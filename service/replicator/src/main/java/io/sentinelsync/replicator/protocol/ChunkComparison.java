@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +28,12 @@ public final class ChunkComparison {
             Bytes indexKey,
             @Nullable Bytes previous,
             @Nullable Bytes current,
-            List<Row> rows) {}
+            List<Row> rows) {
+        /** Returns the difference to a record without rows. */
+        Difference withPlaceholder() {
+            return new Difference(indexKey, previous, IndexRecords.PLACEHOLDER, List.of());
+        }
+    }
 
     /**
      * All differences up to {@code end}, exclusive, in key order.

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,9 @@ final class ChunkScheduler {
 
     private final Multiset<String> tailReadCounts = HashMultiset.create();
 
-    private long lastScanId;
+    /** Shared with a sibling, because {@link ReferenceKey} compares the IDs of both. */
+    private AtomicLong lastScanId = new AtomicLong();
+
     private long digestBytesPerDocument = 64;
     private int changesUntilCount = MIN_TOUCHED_KEY_LIMIT / 8;
 
@@ -80,6 +83,17 @@ final class ChunkScheduler {
         this.barriers = barriers;
         this.effects = effects;
         this.failures = failures;
+    }
+
+    /** Returns a scheduler for further ranges of the same stream, whose channels must differ from this one's. */
+    ChunkScheduler createSibling(PendingRanges otherRanges, FailureStreak otherFailures) {
+        var sibling = new ChunkScheduler(otherRanges, index, barriers, effects, otherFailures);
+        sibling.lastScanId = lastScanId;
+        return sibling;
+    }
+
+    boolean hasScan(long scanId) {
+        return findScan(scanId) != null;
     }
 
     boolean canStartRead(long nowNanos) {
@@ -110,10 +124,10 @@ final class ChunkScheduler {
                     // The estimate stays with the keys before the tail.
                     offered = List.of(unbounded.withKeys(unbounded.keys(), 0));
                 }
-                scans.put(channel, new ChunkScan(++lastScanId, sentinel, offered, effects.isSourceSharded()));
+                long scanId = lastScanId.incrementAndGet();
+                scans.put(channel, new ChunkScan(scanId, sentinel, offered, effects.isSourceSharded()));
                 effects.readChunk(
-                        lastScanId,
-                        new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, unbounded != null));
+                        scanId, new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, unbounded != null));
             }
         }
     }
@@ -179,9 +193,14 @@ final class ChunkScheduler {
     }
 
     /** {@code digest} is null if the worker started no read in time. The next request then has a newer low watermark. */
-    void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
+    void completeRead(long scanId, @Nullable ChunkDigest digest, CollectionCatalog catalog, long nowNanos) {
         ChunkScan scan = findScan(scanId);
-        if (scan != null && digest != null && scan.isOffered(digest)) {
+        // A collection with another identity can have its name back by the next poll. Otherwise that poll restarts its
+        // scan.
+        if (scan != null
+                && digest != null
+                && scan.isOffered(digest)
+                && !catalog.hasOtherIdentity(digest.range().collection(), digest.collectionIdentity())) {
             if (failures.checkFreshness(digest.parseSentinel(), scan.getLowWatermark(), nowNanos)) {
                 ranges.splitAt(digest.range());
                 scan.holdDigest(digest, barriers.requestBarrier());
@@ -248,7 +267,7 @@ final class ChunkScheduler {
 
     /** Scan IDs rise with the low watermarks. */
     long getLastScanId() {
-        return lastScanId;
+        return lastScanId.get();
     }
 
     /** Returns a key in {@code keys} whose record a scan in progress will keep, whatever its chunk holds. */

@@ -83,6 +83,11 @@ final class CollectionCatalog {
         return ranges;
     }
 
+    /** Records the identities of collections that another scan has completed. */
+    void addIdentities(Map<String, String> scanned) {
+        identities.putAll(scanned);
+    }
+
     boolean hasIdentity(String collection) {
         return identities.containsKey(collection);
     }

@@ -1,8 +1,12 @@
 package io.sentinelsync.replicator.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Ascii;
+import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ShardId;
@@ -12,6 +16,7 @@ import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.DocumentRejectedException;
+import io.sentinelsync.rules.runtime.CompiledRules;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelClassifier;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -52,7 +57,11 @@ public final class DocumentEvaluator {
         Bytes compressRow(String bucket, String table, Bytes plain);
     }
 
+    /** {@code additions} evaluates the queries of the prefixes that only the staged rules have. */
+    private record Staging(RevisionLayout layout, RowRules additions) {}
+
     private final RowRules rules;
+    private final @Nullable Staging staging;
     private final RowCompression compression;
 
     /** The stream shard whose rows {@link #evaluateEvents} returns, or null for all rows. */
@@ -63,36 +72,65 @@ public final class DocumentEvaluator {
 
     /** {@code localEpoch} can be stale; {@code latestEpoch} is linearizable and is called only when that matters. */
     public DocumentEvaluator(RowRules rules, Supplier<SentinelEpoch> localEpoch, Supplier<SentinelEpoch> latestEpoch) {
-        this(rules, RowCompression.NONE, null, localEpoch, event -> latestEpoch.get());
+        this(rules, null, RowCompression.NONE, null, localEpoch, event -> latestEpoch.get());
     }
 
     private DocumentEvaluator(
             RowRules rules,
+            @Nullable Staging staging,
             RowCompression compression,
             @Nullable ShardId shardId,
             Supplier<SentinelEpoch> localEpoch,
             Function<ParsedSentinel, SentinelEpoch> latestEpoch) {
         this.rules = rules;
+        this.staging = staging;
         this.compression = compression;
         this.shardId = shardId;
         this.localEpoch = localEpoch;
         this.latestEpoch = latestEpoch;
     }
 
+    /** Returns an evaluator of the rows that {@code streamRules} serves and stages. */
+    public static DocumentEvaluator createForRevision(
+            StreamRecord stream,
+            StreamRules streamRules,
+            String database,
+            Supplier<SentinelEpoch> localEpoch,
+            Supplier<SentinelEpoch> latestEpoch) {
+        var evaluator = new DocumentEvaluator(
+                stream.compileRules(streamRules, database)::evaluateDocument, localEpoch, latestEpoch);
+        return stream.findStagedChange(streamRules, database)
+                .map(change -> evaluator.withStaging(
+                        RevisionLayout.fromRules(stream, streamRules, database),
+                        new CompiledRules(change.getAdditions(), List.of())::evaluateDocument))
+                .orElse(evaluator);
+    }
+
+    /** Returns an evaluator that appends the rows of {@code additions}, whose failures leave the served rows as they are. */
+    public DocumentEvaluator withStaging(RevisionLayout layout, RowRules additions) {
+        return new DocumentEvaluator(
+                rules, new Staging(layout, additions), compression, shardId, localEpoch, latestEpoch);
+    }
+
     public DocumentEvaluator withCompression(RowCompression rowCompression) {
-        return new DocumentEvaluator(rules, rowCompression, shardId, localEpoch, latestEpoch);
+        return new DocumentEvaluator(rules, staging, rowCompression, shardId, localEpoch, latestEpoch);
     }
 
     /** Returns an evaluator whose events have only the rows of {@code eventShardId}. {@link #evaluateDocument} still returns all. */
     public DocumentEvaluator withShard(ShardId eventShardId) {
         return new DocumentEvaluator(
-                rules, compression, eventShardId.getCount() == 1 ? null : eventShardId, localEpoch, latestEpoch);
+                rules,
+                staging,
+                compression,
+                eventShardId.getCount() == 1 ? null : eventShardId,
+                localEpoch,
+                latestEpoch);
     }
 
     /** Returns an evaluator that passes an event which is ahead of the latest epoch record to {@code extendEpoch}, and uses its result. */
     public DocumentEvaluator withEpochExtension(
             BiFunction<SentinelDocument, SentinelEpoch, SentinelEpoch> extendEpoch) {
-        return new DocumentEvaluator(rules, compression, shardId, localEpoch, event -> {
+        return new DocumentEvaluator(rules, staging, compression, shardId, localEpoch, event -> {
             SentinelEpoch latest = latestEpoch.apply(event);
             return event instanceof SentinelDocument document && document.getCheckpointCounter() > latest.ceiling()
                     ? extendEpoch.apply(document, latest)
@@ -162,14 +200,23 @@ public final class DocumentEvaluator {
         if (bson == null) {
             return new EvaluatedDocument(collection, indexKey, List.of(), null, keyHash);
         }
+        RevisionLayout layout =
+                staging != null && staging.layout().sharesCollection(collection) ? staging.layout() : null;
         try {
-            List<BucketRow> bucketRows = rules.evaluateDocument(collection, bson);
-            if (bucketRows.isEmpty()) {
+            List<BucketRow> bucketRows = (staging != null && staging.layout().isStagedOnly(collection)
+                            ? staging.additions()
+                            : rules)
+                    .evaluateDocument(collection, bson);
+            String subkey = Long.toUnsignedString(keyHash, 32);
+            List<Row> rows = layout == null
+                    ? encodeRows(bucketRows, subkey, rowCompression)
+                    : encodeWithStagedRows(collection, bson, bucketRows, subkey, rowCompression);
+            if (rows.isEmpty()) {
                 // Equals a deletion, as which a reopened cursor may report the same write.
                 return new EvaluatedDocument(collection, indexKey, List.of(), null, keyHash);
             }
-            List<Row> rows = encodeRows(bucketRows, Long.toUnsignedString(keyHash, 32), rowCompression);
             long contentHash = combineHashes(keyHash, bson.computeHash());
+            boolean hasInvalidUtf8 = !bucketRows.isEmpty() && bucketRows.get(0).hasInvalidSource();
             return new EvaluatedDocument(
                     collection,
                     indexKey,
@@ -177,17 +224,36 @@ public final class DocumentEvaluator {
                     IndexRecords.encodeRows(rows),
                     contentHash,
                     false,
-                    bucketRows.get(0).hasInvalidSource(),
-                    0);
+                    hasInvalidUtf8,
+                    0,
+                    layout);
         } catch (DocumentRejectedException e) {
-            Bytes rejection = IndexRecords.encodeRejection(Ascii.truncate(e.getMessage(), MAX_CAUSE_LENGTH, "..."));
+            Bytes rejection = IndexRecords.encodeRejection(formatCause(e));
             long contentHash = combineHashes(keyHash, bson.computeHash());
             // A spool sends a document to the shards of its buckets, and to all shards if it cannot name those.
             String bucket = e.getBucket();
             int partition = bucket == null ? 0 : Buckets.getPartition(bucket);
             return new EvaluatedDocument(
-                    collection, indexKey, List.of(), rejection, contentHash, false, false, partition);
+                    collection, indexKey, List.of(), rejection, contentHash, false, false, partition, layout);
         }
+    }
+
+    /** If a staged query fails, or the rows of both versions exceed the limits, the document keeps its served rows; see {@link DisputedKeys}. */
+    private List<Row> encodeWithStagedRows(
+            String collection, Bytes bson, List<BucketRow> servedRows, String subkey, RowCompression rowCompression) {
+        try {
+            List<BucketRow> allRows = new ArrayList<>(servedRows);
+            allRows.addAll(requireNonNull(staging).additions().evaluateDocument(collection, bson));
+            return encodeRows(allRows, subkey, rowCompression);
+        } catch (DocumentRejectedException e) {
+            List<Row> rows = encodeRows(servedRows, subkey, rowCompression);
+            rows.add(0, IndexRecords.createDisputeRow(formatCause(e)));
+            return rows;
+        }
+    }
+
+    private static String formatCause(DocumentRejectedException rejection) {
+        return Ascii.truncate(rejection.getMessage(), MAX_CAUSE_LENGTH, "...");
     }
 
     /** All buckets of one row share its data instance, so that the row is encoded, hashed and compressed once. */

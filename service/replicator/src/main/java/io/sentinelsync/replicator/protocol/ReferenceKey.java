@@ -15,6 +15,7 @@ import io.sentinelsync.stream.StreamState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class ReferenceKey {
     private final PendingRanges ranges;
     private final ChunkScheduler chunks;
 
+    /** Whether the keys of the pending ranges can be stale. */
+    private final BooleanSupplier isSnapshotting;
+
     /** The index keys that events have added while the search for a successor is due, oldest first. */
     private final Set<Bytes> addedKeys = new LinkedHashSet<>();
 
@@ -50,6 +54,17 @@ final class ReferenceKey {
 
     ReferenceKey(
             String collection, IndexOverlay index, Sequencer sequencer, PendingRanges ranges, ChunkScheduler chunks) {
+        this(collection, index, sequencer, ranges, chunks, () -> sequencer.getState() != StreamState.STREAMING);
+    }
+
+    ReferenceKey(
+            String collection,
+            IndexOverlay index,
+            Sequencer sequencer,
+            PendingRanges ranges,
+            ChunkScheduler chunks,
+            BooleanSupplier isSnapshotting) {
+        this.isSnapshotting = isSnapshotting;
         this.collection = collection;
         this.index = index;
         this.sequencer = sequencer;
@@ -77,7 +92,7 @@ final class ReferenceKey {
         return indexKey;
     }
 
-    private void searchIfDue() {
+    void searchIfDue() {
         if (isSearchDue) {
             searchIndex();
         }
@@ -103,7 +118,7 @@ final class ReferenceKey {
 
     /** Reports new pending ranges, of which no chunk has been requested. In a snapshot they must cover all keys. */
     void observeScanStart() {
-        if (sequencer.getState() == StreamState.STREAMING) {
+        if (!isSnapshotting.getAsBoolean()) {
             searchIfDue();
         } else {
             indexKey = null;
@@ -171,7 +186,7 @@ final class ReferenceKey {
         indexKey = null;
         if (ranges.listRanges(collection).isEmpty()) {
             isSearchDue = true;
-        } else if (sequencer.getState() == StreamState.STREAMING) {
+        } else if (!isSnapshotting.getAsBoolean()) {
             searchIndex();
         } else {
             indexKey = findVerifiedKey();

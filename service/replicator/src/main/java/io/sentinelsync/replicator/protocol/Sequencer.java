@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.protocol;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.index.IndexChange;
@@ -24,15 +25,13 @@ import io.sentinelsync.stream.StreamState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns documents and sentinel events, in source order, into operations, checkpoints and the next log entry. */
@@ -46,6 +45,7 @@ final class Sequencer {
     private final boolean listsRequests;
 
     private final IndexOverlay index;
+    private final Predicate<String> servesBucket;
     private final Consumer<ObservedRequest> answerListener;
     private final Deque<ObservedRequest> unansweredRequests = new ArrayDeque<>();
 
@@ -89,11 +89,13 @@ final class Sequencer {
             String ruleSet,
             StreamProgress logged,
             IndexOverlay index,
+            Predicate<String> servesBucket,
             Consumer<ObservedRequest> answerListener,
             Consumer<ObservedRequest> requestRepeater) {
         this.ruleSet = ruleSet;
         listsRequests = shardId.getIndex() == 0;
         this.index = index;
+        this.servesBucket = servesBucket;
         this.answerListener = answerListener;
         incomplete = new IncompleteCheckpoints(requestRepeater);
         state = logged.state();
@@ -109,14 +111,14 @@ final class Sequencer {
     }
 
     /**
-     * Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. A write that leaves all
-     * rows and their order as they were has no operation. Returns whether the index had the document.
+     * Applies a source write: a PUT for each row of {@code document}, and a REMOVE for each row that it lost. A write that leaves the
+     * served rows as they were has no operation in a served bucket. Returns whether the index had the document.
      */
     boolean applyChange(EvaluatedDocument document) {
         changeCount++;
         documentOpId = getNextOpId();
         Bytes current = document.indexRecord();
-        if (index.isKnownUpdateInPlace(document.indexKey(), current)) {
+        if (document.staging() == null && index.isKnownUpdateInPlace(document.indexKey(), current)) {
             document.rows().forEach(this::addPut);
             addIndexChange(new IndexChange(document.indexKey(), current));
             return true;
@@ -125,13 +127,19 @@ final class Sequencer {
         if (previous != null && previous.equals(current)) {
             return true;
         }
-        if (previous != null && (current == null || !IndexRecords.haveSameLocations(previous, current))) {
-            Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
-            document.rows().forEach(row -> lostRows.remove(new RowLocation(row.bucket(), row.rowKey())));
-            lostRows.keySet().forEach(this::addRemove);
+        boolean skipsServedRows = false;
+        if (previous != null
+                && (current == null
+                        || document.staging() != null
+                        || !IndexRecords.haveSameLocations(previous, current))) {
+            var difference = new RowDifference(previous, document.rows(), servesBucket);
+            difference.listLostRows().forEach(this::addRemove);
+            skipsServedRows = difference.keepsServedRowsAndPrecedence();
         }
         for (Row row : document.rows()) {
-            addPut(row);
+            if (!skipsServedRows || !servesBucket.test(row.bucket())) {
+                addPut(row);
+            }
         }
         replaceRecord(document.indexKey(), previous, current);
         return previous != null;
@@ -142,20 +150,44 @@ final class Sequencer {
      * of a row that differs between buckets, because a client shows the version of the latest operation.
      */
     void applyDifference(Bytes indexKey, @Nullable Bytes previous, @Nullable Bytes current, List<Row> rows) {
-        documentOpId = getNextOpId();
-        if (previous == null) {
-            rows.forEach(this::addPut);
-        } else {
-            Map<RowLocation, Long> lostRows = IndexRecords.decodeRows(previous);
-            Set<Bytes> conflictingKeys = findConflictingRowKeys(rows);
-            for (Row row : rows) {
-                Long previousHash = lostRows.remove(new RowLocation(row.bucket(), row.rowKey()));
-                if (previousHash == null || previousHash != row.hash() || conflictingKeys.contains(row.rowKey())) {
-                    addPut(row);
-                }
-            }
-            lostRows.keySet().forEach(this::addRemove);
+        var difference = new RowDifference(previous, rows, servesBucket);
+        applyRows(indexKey, previous, current, difference, !difference.keepsServedRowsAndPrecedence());
+    }
+
+    /**
+     * Applies the result of a scan during which the stream publishes, and which may therefore write only to buckets that no client
+     * is served (I15). Returns false, and applies nothing, if a served row differs. {@link OutdatedRejections} are the exception.
+     */
+    boolean applyVerifiedDifference(ChunkComparison.Difference scanned) {
+        var difference = new RowDifference(scanned.previous(), scanned.rows(), servesBucket);
+        boolean isOutdated = OutdatedRejections.isOutdated(scanned.previous());
+        if (!isOutdated && !difference.keepsServedRows()) {
+            return false;
         }
+        applyRows(scanned.indexKey(), scanned.previous(), scanned.current(), difference, isOutdated);
+        return true;
+    }
+
+    /** Replaces the {@code previous} record by one that has some of its rows. */
+    void removeRows(Bytes indexKey, Bytes previous, @Nullable Bytes remaining) {
+        if (!previous.equals(remaining)) {
+            documentOpId = getNextOpId();
+            Map<RowLocation, Long> remainingRows = remaining == null ? Map.of() : IndexRecords.decodeRows(remaining);
+            Sets.difference(IndexRecords.decodeRows(previous).keySet(), remainingRows.keySet())
+                    .forEach(this::addRemove);
+            replaceRecord(indexKey, previous, remaining);
+        }
+    }
+
+    private void applyRows(
+            Bytes indexKey,
+            @Nullable Bytes previous,
+            @Nullable Bytes current,
+            RowDifference difference,
+            boolean includesServedRows) {
+        documentOpId = getNextOpId();
+        difference.listRowsToPut(includesServedRows).forEach(this::addPut);
+        difference.listLostRows().forEach(this::addRemove);
         replaceRecord(indexKey, previous, current);
     }
 
@@ -381,6 +413,10 @@ final class Sequencer {
         return pendingBytes;
     }
 
+    long getLastOpId() {
+        return lastOpId;
+    }
+
     long getHighestCounter() {
         return highestCounter;
     }
@@ -414,18 +450,11 @@ final class Sequencer {
             addIndexChange(new IndexChange(IndexKeys.toRejectionKey(indexKey), isRejected ? current : null));
             rejectedDocumentCount += (isRejected ? 1 : 0) - (wasRejected ? 1 : 0);
         }
-    }
-
-    private static Set<Bytes> findConflictingRowKeys(List<Row> rows) {
-        Map<Bytes, Long> firstHashes = new HashMap<>();
-        Set<Bytes> conflictingKeys = new HashSet<>();
-        for (Row row : rows) {
-            Long firstHash = firstHashes.putIfAbsent(row.rowKey(), row.hash());
-            if (firstHash != null && firstHash != row.hash()) {
-                conflictingKeys.add(row.rowKey());
-            }
+        Bytes dispute =
+                current != null && IndexRecords.isDisputed(current) ? IndexRecords.encodeDisputeCause(current) : null;
+        if (dispute != null || IndexRecords.isDisputed(previous)) {
+            addIndexChange(new IndexChange(IndexKeys.toDisputeKey(indexKey), dispute));
         }
-        return conflictingKeys;
     }
 
     private void addPut(Row row) {
@@ -447,6 +476,9 @@ final class Sequencer {
      * the document's operations, because a log entry stores a row once only if all its buckets share the checksum.
      */
     private void addOperation(String bucket, Operation.Kind kind, long hash, Bytes rowKey, Bytes data) {
+        if (bucket.equals(IndexRecords.NO_BUCKET)) {
+            return;
+        }
         lastOpId = getNextOpId();
         int checksum = (int) DocumentEvaluator.combineHashes(hash, documentOpId);
         var operation = new Operation(bucket, lastOpId, kind, checksum, rowKey, data);

@@ -1,22 +1,26 @@
 package io.sentinelsync.replicator.protocol;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
-import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkRequest.Priority;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
+import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +38,15 @@ final class SnapshotScanner {
     private static final long MIN_SHARED_DOCUMENT_COUNT = 20_000;
 
     private final Sequencer sequencer;
-    private final StreamEffects effects;
+    private final IndexOverlay index;
+    private final RevisionLayout layout;
     private final CollectionCatalog catalog;
     private final FailureStreak readFailures;
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
     private final CatalogMonitor monitor;
+    private final StagedScanner staged;
+    private final RetiredRowSweeper sweeper;
 
     /** The collections with new ranges for which no chunk has been requested. */
     private final Set<String> unstartedScans = new TreeSet<>();
@@ -52,20 +59,34 @@ final class SnapshotScanner {
 
     SnapshotScanner(
             ReplicatorSettings settings,
+            int shardCount,
             IndexReader appliedIndex,
             IndexOverlay index,
             Sequencer sequencer,
             BarrierScheduler barriers,
             StreamEffects effects) {
         this.sequencer = sequencer;
-        this.effects = effects;
+        this.index = index;
+        layout = effects.getRevisionLayout();
+        sweeper = new RetiredRowSweeper(layout, appliedIndex, index, sequencer);
         readFailures = new FailureStreak(settings.stallTimeout().toNanos());
         ScanPlan plan = ScanPlan.readFrom(appliedIndex);
-        catalog = new CollectionCatalog(plan.identities(), IndexKeys.listCollections(appliedIndex));
-        plan.ranges().forEach(ranges::addRange);
+        Predicate<String> isScanned = collection -> !sweeper.isUnserved(collection);
+        catalog = new CollectionCatalog(
+                Maps.filterKeys(plan.identities(), isScanned::test),
+                IndexKeys.listCollections(appliedIndex).stream()
+                        .filter(isScanned)
+                        .toList());
+        plan.ranges().stream()
+                .filter(range -> isScanned.test(range.collection()))
+                .forEach(ranges::addRange);
+        isPlanChanged = catalog.getIdentities().size() < plan.identities().size()
+                || ranges.getCount() < plan.ranges().size();
         chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
         monitor = new CatalogMonitor(
                 settings, appliedIndex, index, sequencer, barriers, catalog, ranges, chunks, effects);
+        staged = new StagedScanner(
+                settings, layout, shardCount, appliedIndex, index, sequencer, barriers, monitor, chunks, effects);
         reason = plan.reason();
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
@@ -76,6 +97,60 @@ final class SnapshotScanner {
         return monitor;
     }
 
+    StagedScanner getStaged() {
+        return staged;
+    }
+
+    RetiredRowSweeper getSweeper() {
+        return sweeper;
+    }
+
+    /** Returns whether the index has the served rows of every document, as far as the stream knows. */
+    boolean isIdle() {
+        return sequencer.getState() == StreamState.STREAMING && ranges.getCount() == 0;
+    }
+
+    /**
+     * Ends the staging of this revision, if any, and returns the collections whose staged rows a switch must still scan. The snapshot
+     * of the change then scans only those and the {@link DisputedKeys}.
+     */
+    Set<String> endStaging(boolean isSwitch) {
+        Set<String> incomplete = new TreeSet<>();
+        if (!layout.isStaging()) {
+            return incomplete;
+        }
+        if (isSwitch) {
+            catalog.addIdentities(staged.getCompleteIdentities());
+        }
+        int keyCount = 0;
+        for (String collection : new TreeSet<>(
+                Sets.union(Sets.union(listCollections(), catalog.listNames()), staged.listCollections()))) {
+            if (isSwitch
+                    ? layout.retiresPrefix(collection)
+                    : layout.affectsCollection(collection) || layout.isStagedOnly(collection)) {
+                sweeper.addCollection(collection);
+            }
+            if (isSwitch && layout.sharesCollection(collection)) {
+                Set<DocumentKey> keys = DisputedKeys.listKeys(index, collection);
+                keyCount += keys.size();
+                if (!staged.isComplete(collection) || (!keys.isEmpty() && keyCount > DisputedKeys.MAX_COUNT)) {
+                    incomplete.add(collection);
+                } else {
+                    keys.forEach(key -> addKeyRange(collection, key));
+                }
+            }
+        }
+        isPlanChanged = true;
+        return incomplete;
+    }
+
+    private void addKeyRange(String collection, DocumentKey key) {
+        if (ranges.findRange(collection, IndexKeys.encodeDocumentKey(collection, key)) == null) {
+            ranges.addRange(new PendingRange(
+                    collection, new KeyRange(key, key.getSuccessor()), 1, ranges.getCount() % ScanPlan.CHANNEL_COUNT));
+        }
+    }
+
     /** Discards all progress: a finished range is correct only while the stream has missed no event since its scan. */
     void restartSnapshot(Reason newReason, long nowNanos) {
         Set<String> collections = listCollections();
@@ -84,6 +159,7 @@ final class SnapshotScanner {
         discardReads(nowNanos);
         readFailures.recordSuccess();
         monitor.observeLostPosition();
+        staged.observeLostPosition();
         setReason(newReason, true);
     }
 
@@ -130,11 +206,15 @@ final class SnapshotScanner {
      */
     void discardReads(long nowNanos) {
         chunks.discardScans();
+        staged.discardReads();
         monitor.discardUnconfirmedReads(nowNanos);
     }
 
     void observeSentinel(SentinelDocument sentinel, long nowNanos) {
         chunks.observeSentinel(sentinel.getId(), nowNanos);
+        if (layout.isStaging()) {
+            staged.getChunks().observeSentinel(sentinel.getId(), nowNanos);
+        }
         monitor.observeSentinel(sentinel, nowNanos);
     }
 
@@ -167,12 +247,10 @@ final class SnapshotScanner {
     }
 
     void completeRead(long scanId, @Nullable ChunkDigest digest, long nowNanos) {
-        if (digest != null && catalog.hasOtherIdentity(digest.range().collection(), digest.collectionIdentity())) {
-            // The collection can have its name back by the next poll. Otherwise that poll restarts its scan.
-            effects.releaseChunk(digest);
-            chunks.completeRead(scanId, null, nowNanos);
+        if (staged.getChunks().hasScan(scanId)) {
+            staged.completeRead(scanId, digest, nowNanos);
         } else {
-            chunks.completeRead(scanId, digest, nowNanos);
+            chunks.completeRead(scanId, digest, catalog, nowNanos);
         }
     }
 
@@ -181,11 +259,15 @@ final class SnapshotScanner {
     }
 
     void completeComparison(long scanId, ChunkComparison.Page page) {
-        chunks.completeComparison(scanId, page);
+        (staged.getChunks().hasScan(scanId) ? staged.getChunks() : chunks).completeComparison(scanId, page);
     }
 
     void failScan(long scanId, Throwable failure, long nowNanos) {
-        chunks.failScan(scanId, failure, nowNanos);
+        if (staged.getChunks().hasScan(scanId)) {
+            staged.failScan(scanId, failure, nowNanos);
+        } else {
+            chunks.failScan(scanId, failure, nowNanos);
+        }
     }
 
     /**
@@ -201,16 +283,18 @@ final class SnapshotScanner {
         ChunkDigest digest = scan.getDigest();
         boolean isVerification = sequencer.getState() == StreamState.STREAMING;
         ReferenceKey referenceKey = monitor.findReferenceKey(digest.range().collection());
+        KeyRange keys = digest.range().keys();
+        boolean isDisputedKey =
+                !isVerification && keys.end().equals(keys.start().getSuccessor());
         boolean isMerged = scan.mergeDifferences(ranges, limits.getEntryBytes(), difference -> {
-            boolean isTruncated = difference.current() == null
+            boolean removesReferenceKey = difference.current() == null
                     && referenceKey != null
                     && referenceKey.matchesKey(difference.indexKey());
-            boolean changesRows = IndexRecords.hasRows(difference.previous())
-                    || (IndexRecords.hasRows(difference.current())
-                            && !OutdatedRejections.isOutdated(difference.previous()));
-            if (!isTruncated && !(isVerification && changesRows)) {
-                sequencer.applyDifference(
-                        difference.indexKey(), difference.previous(), difference.current(), difference.rows());
+            // A disputed document can lose its record because of the switch. If it is missing, the snapshot's final
+            // check finds that.
+            if ((!removesReferenceKey || isDisputedKey)
+                    && applyDifference(
+                            removesReferenceKey ? difference.withPlaceholder() : difference, isVerification)) {
                 afterDocument.run();
             } else {
                 monitor.markReplaced(digest.range().collection());
@@ -237,6 +321,15 @@ final class SnapshotScanner {
         return true;
     }
 
+    private boolean applyDifference(ChunkComparison.Difference difference, boolean isVerification) {
+        if (isVerification) {
+            return sequencer.applyVerifiedDifference(difference);
+        }
+        sequencer.applyDifference(
+                difference.indexKey(), difference.previous(), difference.current(), difference.rows());
+        return true;
+    }
+
     /**
      * Returns whether the sentinel event that was just applied may become a checkpoint. If the source reports no drops or
      * renames, only polls and scans find them, so a stream whose polls or scans have stalled cannot vouch for its rows.
@@ -250,6 +343,8 @@ final class SnapshotScanner {
     /** Adds the monitor's state and the scan progress to the next entry, which holds the operations of the merged pages. */
     void logPlan() {
         monitor.logState();
+        staged.logState();
+        sweeper.logPositions();
         if (isPlanChanged) {
             isPlanChanged = false;
             var plan = new ScanPlan(

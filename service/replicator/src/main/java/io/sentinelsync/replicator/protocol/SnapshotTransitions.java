@@ -80,6 +80,7 @@ public final class SnapshotTransitions {
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
         var reason = new Reason(cause.code(), "%s The scan covers collections=%s.".formatted(cause.message(), scope));
         scanner.getMonitor().postponeScans(scope);
+        scanner.getStaged().observeReplacement(scope);
         boolean hasLostProgress = scanner.rescanCollections(scope, nowNanos);
         // A run of updates without post-images is one cause, and takes one entry and one event.
         if (isStreaming || hasLostProgress) {
@@ -113,12 +114,17 @@ public final class SnapshotTransitions {
         }
         // Publishes the last checkpoint of the previous rules, so that its requests do not wait for the scan.
         entries.appendEntry(nowNanos);
-        List<String> scope =
-                scanner.listCollections().stream().filter(change.scope()).toList();
+        Set<String> incomplete = scanner.endStaging(change.includesSwitch());
+        List<String> scope = scanner.listCollections().stream()
+                .filter(change.scope().or(incomplete::contains))
+                .toList();
         Reason reason = Reason.of(
                 ReplicatorError.RULES_CHANGED,
-                "The rules change in place to version=%d. The scan covers collections=%s and any new ones."
-                        .formatted(change.version(), scope));
+                (change.stagedVersion() == 0
+                                ? "The rules change in place to version=%d.".formatted(change.version())
+                                : "The stream starts to stage version=%d in the background."
+                                        .formatted(change.stagedVersion()))
+                        + " The scan covers collections=%s and any new ones.".formatted(scope));
         scanner.rescanCollections(scope, nowNanos);
         if (hasLostNothing()) {
             scanner.setReason(reason, sequencer.getState() == StreamState.STREAMING);

@@ -13,6 +13,7 @@ import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.stream.ObservedRequest;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +37,18 @@ public interface StreamEffects {
     /** Lists the stream's collections, and splits those that are not in {@code knownNames} into ranges. */
     void pollCollections(long pollId, Set<String> knownNames);
 
+    /** Lists the collections of the served and the staged rules, and splits those that satisfy {@code needsRanges}, on any thread. */
+    void pollStagedCollections(long pollId, Predicate<String> needsRanges);
+
     /** Runs {@code probe} on another thread. Only one is in progress at a time, so it has no ID. */
     void probeKeys(KeyProbe probe);
 
     /** Looks up each collection's key of {@code keys}, and then lists the stream's collections. */
     void checkCatalog(long checkId, Map<String, DocumentKey> keys);
 
-    /** Returns the collections that the stream's rules select. */
+    RevisionLayout getRevisionLayout();
+
+    /** Returns the collections that the stream's served rules select. */
     CollectionFilter getCollectionFilter();
 
     /** Sends the stream's expectation to the sentinel writer. Needs feature level 6. */

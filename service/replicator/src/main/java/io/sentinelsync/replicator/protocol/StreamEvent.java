@@ -44,7 +44,8 @@ public sealed interface StreamEvent
     static void prefetchRecords(List<StreamEvent> events, IndexOverlay.Prefetch prefetch) {
         for (StreamEvent event : events) {
             if (event instanceof EvaluatedDocument document) {
-                prefetch.readValue(document.indexKey(), document.indexRecord());
+                // During staging, the previous record is needed also for an update in place.
+                prefetch.readValue(document.indexKey(), document.staging() == null ? document.indexRecord() : null);
             }
         }
     }

@@ -63,6 +63,9 @@ public final class StreamProtocol {
     private final SnapshotScanner scanner;
     private final CatalogMonitor monitor;
     private final SnapshotTransitions snapshots;
+    private final RevisionLayout layout;
+    private final StagedScanner staged;
+    private final UnservedWork unservedWork;
     private final SentinelValidator validator;
     private ResourceLimits limits;
     private long checkpointLowerBound;
@@ -91,8 +94,15 @@ public final class StreamProtocol {
         this.limits = limits;
         long stallTimeoutNanos = settings.stallTimeout().toNanos();
         index = new IndexOverlay(appliedIndex);
+        layout = effects.getRevisionLayout();
         sequencer = new Sequencer(
-                shardId, ruleSet, applied.progress(), index, effects::recordAnswer, effects::repeatRequest);
+                shardId,
+                ruleSet,
+                applied.progress(),
+                index,
+                layout::servesBucket,
+                effects::recordAnswer,
+                effects::repeatRequest);
         log = new LogWriter(applied, sequencer, index, effects);
         position = new PositionTracker(applied.progress().position(), nowNanos);
         cursor = new CursorSupervisor(
@@ -106,13 +116,15 @@ public final class StreamProtocol {
         recorder = new CheckpointRecorder(shardId, ruleSet, sequencer, appliedIndex, effects);
         checkpoints = new CheckpointGate(sequencer, recorder, appliedIndex);
         dataLossGate = new DataLossGate(sequencer);
-        scanner = new SnapshotScanner(settings, appliedIndex, index, sequencer, barriers, effects);
+        scanner = new SnapshotScanner(settings, shardId.getCount(), appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
         entries = new EntryAppender(
                 settings, sequencer, position, scanner, recorder, log, effects, () -> this.limits, nowNanos);
         snapshots =
                 new SnapshotTransitions(shardId, sequencer, scanner, position, cursor, barriers, log, effects, entries);
         validator = new SentinelValidator(effects);
+        staged = scanner.getStaged();
+        unservedWork = new UnservedWork(scanner, sequencer, log, entries);
     }
 
     public void onTimer(long nowNanos) {
@@ -156,7 +168,9 @@ public final class StreamProtocol {
             } else if (event instanceof StreamEvent.Discontinuity discontinuity) {
                 handleDiscontinuity(discontinuity, nowNanos);
             } else if (event instanceof StreamEvent.PossibleDelete delete) {
-                monitor.observePossibleDelete(delete);
+                if (!staged.applyPossibleDelete(delete)) {
+                    monitor.observePossibleDelete(delete);
+                }
                 rescanReplacedCollections(nowNanos);
             } else {
                 scanner.discardReads(nowNanos);
@@ -188,6 +202,15 @@ public final class StreamProtocol {
     public void onPollFailed(long pollId, Throwable failure, long nowNanos) {
         monitor.failPoll(pollId, failure, nowNanos);
         closeCursorIfSharded(failure, nowNanos);
+    }
+
+    public void onStagedPollCompleted(long pollId, CollectionPoll poll, long nowNanos) {
+        staged.completePoll(pollId, poll, nowNanos);
+        advanceState(nowNanos);
+    }
+
+    public void onStagedPollFailed(long pollId, Throwable failure, long nowNanos) {
+        staged.failPoll(pollId, failure, nowNanos);
     }
 
     public void onCheckCompleted(long checkId, CatalogCheck reply, long nowNanos) {
@@ -421,7 +444,9 @@ public final class StreamProtocol {
     private void handleDocument(EvaluatedDocument document, long nowNanos) {
         switch (position.observeChange(document.contentHash(), document.computeCursorIndependentHash())) {
             case APPLY -> {
-                monitor.applyChange(document);
+                if (!staged.applyChange(document)) {
+                    monitor.applyChange(document);
+                }
                 rescanReplacedCollections(nowNanos);
                 entries.appendIfFull(nowNanos);
             }
@@ -444,8 +469,13 @@ public final class StreamProtocol {
         long hash = event.computeHash();
         switch (position.observeChange(hash, hash)) {
             case APPLY -> {
-                snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
-                monitor.observeDiscontinuity(event.collections(), nowNanos);
+                if (event.collections().stream().anyMatch(layout::isStagedOnly)
+                        && event.collections().stream().noneMatch(layout::servesCollection)) {
+                    staged.observeReplacement(event.collections());
+                } else {
+                    snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
+                    monitor.observeDiscontinuity(event.collections(), nowNanos);
+                }
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}
@@ -560,6 +590,9 @@ public final class StreamProtocol {
         if (!areScansPaused && scanner.canStartRead(nowNanos)) {
             scanner.startReads(sentinel.getId(), limits, isUrgent);
         }
+        if (!areScansPaused) {
+            unservedWork.observeSentinel(sentinel.getId(), limits, nowNanos);
+        }
     }
 
     private void markProgress(long nowNanos) {
@@ -601,6 +634,8 @@ public final class StreamProtocol {
             return;
         }
         mergeChunks(nowNanos);
+        unservedWork.advanceScan(limits, suspension != null || areScansPaused, nowNanos);
+        rescanReplacedCollections(nowNanos);
         monitor.answerRequests();
         rescanReplacedCollections(nowNanos);
         publishCheckpoint(nowNanos);
@@ -613,14 +648,16 @@ public final class StreamProtocol {
             return;
         }
         if (position.hasPosition()) {
-            monitor.pollIfDue(requireNonNull(position.getLastSentinel()), nowNanos);
+            SentinelId lastSentinel = requireNonNull(position.getLastSentinel());
+            monitor.pollIfDue(lastSentinel, nowNanos);
+            unservedWork.pollIfDue(lastSentinel, nowNanos);
         }
         if (!position.hasPosition()
                 || needsSentinelEvent
                 || isAtOrBelowLowerBound()
                 || (recorder.hasSkippedCandidate() && allowsCheckpoint(nowNanos))
                 || (sequencer.getState() != StreamState.STREAMING && monitor.isComplete())
-                || (!areScansPaused && scanner.canStartRead(nowNanos))) {
+                || (!areScansPaused && (scanner.canStartRead(nowNanos) || unservedWork.needsSentinelEvent(nowNanos)))) {
             barriers.requestSentinelEvent();
         }
         barriers.sendBarrier(getHighestKnownCounter(), nowNanos);

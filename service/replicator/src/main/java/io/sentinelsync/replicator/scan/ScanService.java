@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.BackgroundBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.FailureTimeouts;
@@ -250,11 +251,12 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
                 .orElseThrow(() -> new ServiceException(
                         ReplicatorError.STREAM_UNAVAILABLE,
                         "No stream has rules with rulesId=%s any more.".formatted(rulesId)));
-        SyncRules rules = stream.compileRules(stream.findRules(rulesId).orElseThrow(), database);
+        StreamRules rules = stream.findRules(rulesId).orElseThrow();
         return new StreamEvaluator(
                 stream.id(),
-                rules,
-                new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE)
+                stream.compileSelection(rules, database),
+                DocumentEvaluator.createForRevision(
+                                stream, rules, database, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE)
                         .withCompression(new RowCompressor(stream.id(), metadata, blockingPool)::compressRow));
     }
 

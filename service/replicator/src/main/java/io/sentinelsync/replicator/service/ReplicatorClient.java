@@ -10,6 +10,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ShardStatuses;
+import io.sentinelsync.replicator.StagedRows;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.replicator.index.RowCountEstimator;
@@ -21,10 +22,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Inspects and controls streams from any node. Thread-safe and non-blocking. */
 public final class ReplicatorClient {
@@ -137,10 +140,30 @@ public final class ReplicatorClient {
         return callShards(
                         listShards(streamId),
                         shardId -> callLeader(shardId, ReplicatorRpc.ESTIMATE_ROW_COUNTS, shardId, ROW_COUNT_TIMEOUT))
-                .thenApply(counts -> counts.stream()
-                        .flatMap(Arrays::stream)
-                        .collect(Collectors.toMap(
-                                ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count, Long::sum)));
+                .thenApply(counts -> sumCounts(counts.stream().flatMap(Arrays::stream)));
+    }
+
+    /** Fails unless every shard stages rules. */
+    public CompletableFuture<StagedRows> inspectStagedRows(StreamId streamId) {
+        return callShards(
+                        listShards(streamId),
+                        shardId -> callLeader(shardId, ReplicatorRpc.INSPECT_STAGED_ROWS, shardId, ROW_COUNT_TIMEOUT))
+                .thenApply(shards -> new StagedRows(
+                        sumCounts(shards.stream().flatMap(shard -> shard.rowCounts().stream())),
+                        shards.stream()
+                                .mapToInt(ReplicatorRpc.StagedShard::disputedCount)
+                                .max()
+                                .orElseThrow(),
+                        shards.stream()
+                                .map(ReplicatorRpc.StagedShard::rejectedDocument)
+                                .filter(Objects::nonNull)
+                                .findFirst()
+                                .orElse(null)));
+    }
+
+    private static Map<OutputTable, Long> sumCounts(Stream<ReplicatorRpc.RowCount> counts) {
+        return counts.collect(
+                Collectors.toMap(ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count, Long::sum));
     }
 
     /**

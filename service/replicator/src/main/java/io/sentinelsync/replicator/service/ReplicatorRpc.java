@@ -15,8 +15,10 @@ import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.rules.OutputTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The calls between replicators and their clients. */
 final class ReplicatorRpc {
@@ -54,6 +56,10 @@ final class ReplicatorRpc {
             Codec.ofJson(RescanRequest.class),
             Codec.ofJson(Boolean.class));
 
+    /** Needs feature level 6. */
+    static final RpcMethod<ShardId, StagedShard> INSPECT_STAGED_ROWS = new RpcMethod<>(
+            "replicator.inspectStagedRows", TrafficClass.BULK, STREAM_ID, Codec.ofJson(StagedShard.class));
+
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     /** A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow}. */
@@ -61,7 +67,19 @@ final class ReplicatorRpc {
 
     record RescanRequest(ShardId shardId, String collection, String difference) {}
 
-    record RowCount(OutputTable table, long count) {}
+    record RowCount(OutputTable table, long count) {
+        static RowCount[] fromMap(Map<OutputTable, Long> counts) {
+            return counts.entrySet().stream()
+                    .map(entry -> new RowCount(entry.getKey(), entry.getValue()))
+                    .toArray(RowCount[]::new);
+        }
+    }
+
+    /** One shard's part of {@link io.sentinelsync.replicator.StagedRows}. */
+    record StagedShard(
+            List<RowCount> rowCounts,
+            int disputedCount,
+            @Nullable String rejectedDocument) {}
 
     private ReplicatorRpc() {}
 

@@ -144,9 +144,12 @@ public final class ReplicatorService implements AutoCloseable {
         rpc.register(
                 ReplicatorRpc.ESTIMATE_ROW_COUNTS,
                 shardId -> CompletableFuture.supplyAsync(
-                        () -> getMember(shardId).estimateRowCounts().entrySet().stream()
-                                .map(entry -> new ReplicatorRpc.RowCount(entry.getKey(), entry.getValue()))
-                                .toArray(ReplicatorRpc.RowCount[]::new),
+                        () -> ReplicatorRpc.RowCount.fromMap(getMember(shardId).estimateRowCounts()),
+                        context.resources().getBlockingPool()));
+        rpc.register(
+                ReplicatorRpc.INSPECT_STAGED_ROWS,
+                shardId -> CompletableFuture.supplyAsync(
+                        () -> getMember(shardId).inspectStagedRows(),
                         context.resources().getBlockingPool()));
         rpc.register(
                 ReplicatorRpc.READ_INDEX_PAGE,

@@ -14,6 +14,7 @@ import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ScanPlan;
+import io.sentinelsync.replicator.log.StagingState;
 import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.protocol.StreamHealth;
@@ -71,7 +72,8 @@ final class StatusReporter {
                 null,
                 0,
                 List.of(),
-                counters);
+                counters,
+                null);
     }
 
     /** Reads the index. */
@@ -125,7 +127,24 @@ final class StatusReporter {
                         progress.operationCount(),
                         applied.head().position().index(),
                         logBytes,
-                        index.getDiskBytes()));
+                        index.getDiskBytes()),
+                StagingState.readFrom(index, progress.rules().applied())
+                        .map(StatusReporter::describeStaging)
+                        .orElse(null));
+    }
+
+    private static StreamStatus.StagingProgress describeStaging(StagingState state) {
+        ScanPlan plan = state.plan();
+        return new StreamStatus.StagingProgress(
+                state.revision(),
+                plan.scannedDocumentCount(),
+                plan.scannedBytes(),
+                state.completedOpId() > 0 ? 1 : plan.estimateCompletedFraction(),
+                state.completedOpId(),
+                state.hasFailed(),
+                plan.reason().equals(StagingState.NO_PROBLEM)
+                        ? ""
+                        : plan.reason().code() + ": " + plan.reason().message());
     }
 
     private synchronized long measureOwnCursorMillis(boolean usesOwnCursor) {

@@ -37,6 +37,8 @@ import io.sentinelsync.replicator.log.StorageLag;
 import io.sentinelsync.replicator.log.StorageLagTracker;
 import io.sentinelsync.replicator.log.StreamProgress;
 import io.sentinelsync.replicator.log.StreamStateMachine;
+import io.sentinelsync.replicator.protocol.DisputedKeys;
+import io.sentinelsync.replicator.protocol.RevisionLayout;
 import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.stream.FeedEntry;
@@ -154,10 +156,40 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
 
     /** Blocks. Only the leader answers, because the index of a follower can be far behind or empty. */
     Map<OutputTable, Long> estimateRowCounts() {
+        List<RevisionLayout> layouts = listLayouts();
+        return RowCountEstimator.estimateRowCounts(
+                index,
+                index::estimateRangeBytes,
+                bucket -> layouts.stream().anyMatch(layout -> layout.servesBucket(bucket)));
+    }
+
+    /** Blocks, and fails like {@link #estimateRowCounts}. */
+    ReplicatorRpc.StagedShard inspectStagedRows() {
+        RevisionLayout layout = listLayouts().stream()
+                .filter(candidate -> candidate.isStaging()
+                        && candidate.getRevision()
+                                == getState().progress().rules().applied())
+                .findFirst()
+                .orElseThrow(() -> new ServiceException(
+                        ReplicatorError.STREAM_UNAVAILABLE,
+                        "The leader of streamId=%s stages no rules.".formatted(shardId)));
+        return new ReplicatorRpc.StagedShard(
+                List.of(ReplicatorRpc.RowCount.fromMap(
+                        RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes, layout::stagesBucket))),
+                DisputedKeys.countKeys(index, layout),
+                DisputedKeys.findServedDocument(index).orElse(null));
+    }
+
+    /** Returns the layouts of all revisions whose served rows the index can have. Throws unless this member leads. */
+    private List<RevisionLayout> listLayouts() {
         if (term == null) {
             throw StatusReporter.createNoLeaderError(shardId);
         }
-        return RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes);
+        StreamRecord current = readRecord(getState().progress().rules().applied());
+        return current.listRules().stream()
+                .map(rules -> RevisionLayout.fromRules(
+                        current, rules, context.settings().database()))
+                .toList();
     }
 
     /** Blocks. Only a leader that is not stalled answers, because the index of any other member is known to be behind. */
@@ -191,14 +223,19 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         return new StreamLeader(context, stream, shardId, source, openLog, stateMachine, state, index, executor);
     }
 
-    /** Uses the rules that the log names or, if the metadata has dropped those, the oldest later ones. */
-    private StreamSource createSource(ReplicatedLog openLog, int revision) {
+    /** Blocks if this node's copy of the metadata lacks {@code revision}. */
+    private StreamRecord readRecord(int revision) {
         MetadataKey<StreamRecord> key = StreamRecord.TABLE.getKey(stream.id());
         Metadata metadata = context.cluster().metadata();
         StreamRecord local = metadata.getView().get(key).orElse(stream);
-        StreamRecord current = local.findRevision(revision).isPresent()
+        return local.findRevision(revision).isPresent()
                 ? local
                 : metadata.readLatest().join().get(key).orElse(local);
+    }
+
+    /** Uses the rules that the log names or, if the metadata has dropped those, the oldest later ones. */
+    private StreamSource createSource(ReplicatedLog openLog, int revision) {
+        StreamRecord current = readRecord(revision);
         StreamRules rules = current.listRules().stream()
                 .filter(candidate -> candidate.revision() >= revision)
                 .findFirst()

@@ -54,7 +54,7 @@ class RowCountEstimatorTest implements IndexReader {
                 createChange("archive", 1, "jobs", "a[1]"),
                 new IndexChange(createKey("jobs", 3), IndexRecords.encodeRejection("too deep"))));
 
-        assertThat(RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes))
+        assertThat(RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes, bucket -> true))
                 .isEqualTo(Map.of(JOBS, 3L, new OutputTable("jobs", true), 1L, new OutputTable("~jobs|0", true), 1L));
     }
 
@@ -75,7 +75,8 @@ class RowCountEstimatorTest implements IndexReader {
         }
         index.flush();
 
-        Map<OutputTable, Long> counts = RowCountEstimator.estimateRowCounts(this, index::estimateRangeBytes);
+        Map<OutputTable, Long> counts =
+                RowCountEstimator.estimateRowCounts(this, index::estimateRangeBytes, bucket -> true);
 
         assertThat(counts.get(JOBS)).isCloseTo(DOCUMENT_COUNT / 10 * 9L, withinPercentage(10));
         assertThat(counts.get(new OutputTable("recent", false))).isCloseTo(DOCUMENT_COUNT / 10L, withinPercentage(20));

@@ -32,8 +32,8 @@ class CheckpointRecorderTest {
     private final InMemoryIndex index = new InMemoryIndex();
     private final IndexOverlay overlay = new IndexOverlay(index);
     private final CheckpointHistory history = new CheckpointHistory(index);
-    private final Sequencer sequencer =
-            new Sequencer(SHARD_ID, "default", StreamProgress.INITIAL, overlay, answer -> {}, request -> {});
+    private final Sequencer sequencer = new Sequencer(
+            SHARD_ID, "default", StreamProgress.INITIAL, overlay, bucket -> true, answer -> {}, request -> {});
     private boolean isRecoveryUnverified;
     private CheckpointRecorder recorder = createRecorder();
 

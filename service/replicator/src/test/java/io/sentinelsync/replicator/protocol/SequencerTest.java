@@ -43,6 +43,7 @@ class SequencerTest {
             "default",
             StreamProgress.INITIAL,
             new IndexOverlay(EMPTY_INDEX),
+            bucket -> !bucket.equals("staged"),
             answer -> {},
             request -> {});
 
@@ -105,6 +106,44 @@ class SequencerTest {
         assertThat(sequencer.finishEntry(0, null).operations()).isEmpty();
 
         sequencer.applyChange(createDocument("content", "second", "first"));
+        assertThat(sequencer.finishEntry(0, null).operations()).isEmpty();
+    }
+
+    @Test
+    void logsOnlyTheStagedVersionOfRowUnlessAServedOneChanges() {
+        sequencer.applyChange(createDocument(createRow("first", "narrow"), createRow("second", "wide")));
+        sequencer.finishEntry(0, null);
+
+        EvaluatedDocument scanned =
+                createDocument(createRow("first", "narrow"), createRow("second", "wide"), createRow("staged", "wider"));
+        sequencer.applyDifference(
+                scanned.indexKey(),
+                createDocument(createRow("first", "narrow"), createRow("second", "wide"))
+                        .indexRecord(),
+                scanned.indexRecord(),
+                scanned.rows());
+        assertThat(sequencer.finishEntry(0, null).operations())
+                .extracting(Operation::bucket)
+                .containsExactly("staged");
+
+        EvaluatedDocument changed = createDocument(
+                createRow("first", "changed"), createRow("second", "wide"), createRow("staged", "wider"));
+        assertThat(sequencer.applyVerifiedDifference(new ChunkComparison.Difference(
+                        changed.indexKey(), scanned.indexRecord(), changed.indexRecord(), changed.rows())))
+                .isFalse();
+        sequencer.applyDifference(changed.indexKey(), scanned.indexRecord(), changed.indexRecord(), changed.rows());
+        assertThat(sequencer.finishEntry(0, null).operations())
+                .extracting(Operation::bucket)
+                .containsExactly("first", "second", "staged");
+    }
+
+    @Test
+    void logsAllVersionsOfRowIfOnlyTheirOrderChanges() {
+        sequencer.applyChange(createDocument(createRow("first", "narrow"), createRow("second", "wide")));
+        sequencer.finishEntry(0, null);
+
+        sequencer.applyChange(createDocument(createRow("second", "wide"), createRow("first", "narrow")));
+
         assertThat(sequencer.finishEntry(0, null).operations())
                 .extracting(Operation::bucket)
                 .containsExactly("second", "first");
@@ -199,6 +238,7 @@ class SequencerTest {
                 "default",
                 StreamProgress.INITIAL,
                 new IndexOverlay(EMPTY_INDEX),
+                bucket -> true,
                 answer -> {},
                 request -> {});
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
@@ -208,9 +248,13 @@ class SequencerTest {
     }
 
     private static EvaluatedDocument createDocument(String content, String... buckets) {
-        List<Row> rows =
-                Stream.of(buckets).map(bucket -> createRow(bucket, content)).toList();
-        return new EvaluatedDocument("orders", Bytes.fromUtf8("key"), rows, IndexRecords.encodeRows(rows), 1);
+        return createDocument(
+                Stream.of(buckets).map(bucket -> createRow(bucket, content)).toArray(Row[]::new));
+    }
+
+    private static EvaluatedDocument createDocument(Row... rows) {
+        return new EvaluatedDocument(
+                "orders", Bytes.fromUtf8("key"), List.of(rows), IndexRecords.encodeRows(List.of(rows)), 1);
     }
 
     private boolean createCheckpoint(long checkpointLowerBound) {

@@ -108,7 +108,7 @@ class ShardSelectionTest {
         for (ShardId shard : SHARDS) {
             EvaluatedDocument document = evaluateWrite(shard, rows);
             assertThat(document.rows()).isNotEmpty();
-            RowCountEstimator.estimateRowCounts(createIndex(document), (start, end) -> 0)
+            RowCountEstimator.estimateRowCounts(createIndex(document), (start, end) -> 0, bucket -> true)
                     .forEach((table, count) -> counts.merge(table, count, Long::sum));
         }
 

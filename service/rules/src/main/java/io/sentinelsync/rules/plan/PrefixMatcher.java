@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -46,20 +47,46 @@ public final class PrefixMatcher {
      */
     public static Map<String, String> matchPrefixes(
             Plan previous, Plan next, int revision, boolean mayKeepDataPrefixes) {
-        Map<String, String> renames = assignPrefixes(listGroups(previous, true), listGroups(next, true), revision);
+        return matchPrefixes(previous, next, revision, mayKeepDataPrefixes, RowPreservation::preservesRows);
+    }
+
+    /** Like {@link #matchPrefixes}, for a {@link StagedChange}. Its scan must not write to a served bucket, so only identical queries keep a prefix. */
+    public static Map<String, String> matchIdenticalPrefixes(Plan previous, Plan next, int revision) {
+        return matchPrefixes(
+                previous,
+                next,
+                revision,
+                true,
+                (before, after) -> Set.copyOf(before).equals(Set.copyOf(after))
+                        && RowPreservation.preservesRows(before, after)
+                        && RowPreservation.preservesRows(after, before));
+    }
+
+    private static Map<String, String> matchPrefixes(
+            Plan previous,
+            Plan next,
+            int revision,
+            boolean mayKeepDataPrefixes,
+            BiPredicate<List<RowQuery>, List<RowQuery>> keepsPrefix) {
+        Map<String, String> renames =
+                assignPrefixes(listGroups(previous, true), listGroups(next, true), revision, keepsPrefix);
         // The value encoding affects every column, filter and parameter. Clients never receive a lookup's history.
         boolean keepsData = mayKeepDataPrefixes && previous.transcoder().equals(next.transcoder());
         // Resolvers name lookups, so they are comparable only after the lookups are renamed.
         renames.putAll(assignPrefixes(
                 keepsData ? listGroups(previous, false) : List.of(),
                 listGroups(next.renamePrefixes(renames), false),
-                revision));
+                revision,
+                keepsPrefix));
         return ImmutableMap.copyOf(
                 Maps.filterEntries(renames, entry -> !entry.getKey().equals(entry.getValue())));
     }
 
     private static Map<String, String> assignPrefixes(
-            List<Group> previousGroups, List<Group> nextGroups, int revision) {
+            List<Group> previousGroups,
+            List<Group> nextGroups,
+            int revision,
+            BiPredicate<List<RowQuery>, List<RowQuery>> keepsPrefix) {
         Map<String, String> renames = new LinkedHashMap<>();
         Map<String, Group> unusedGroups = new LinkedHashMap<>(Maps.uniqueIndex(previousGroups, Group::prefix));
         for (Function<Group, Stream<?>> searchKeys : SEARCH_KEYS) {
@@ -73,7 +100,7 @@ public final class PrefixMatcher {
                     }
                     prefixesByKey.get(key).stream()
                             .map(unusedGroups::get)
-                            .filter(previous -> RowPreservation.preservesRows(previous.queries(), group.queries()))
+                            .filter(previous -> keepsPrefix.test(previous.queries(), group.queries()))
                             .findFirst()
                             .ifPresent(previous -> {
                                 renames.put(group.prefix(), previous.prefix());

@@ -31,6 +31,7 @@ public final class CompiledRules implements SyncRules {
     private final Plan plan;
     private final List<Diagnostic> warnings;
     private final RequestResolver resolver;
+    private final Set<String> prefixes;
     private final Map<String, CollectionEvaluator> evaluatorsByName = new LinkedHashMap<>();
     /** In descending order, so the first prefix that matches a name is the longest. */
     private final Map<String, CollectionEvaluator> evaluatorsByPrefix = new TreeMap<>(Comparator.reverseOrder());
@@ -39,6 +40,7 @@ public final class CompiledRules implements SyncRules {
         this.plan = plan;
         this.warnings = List.copyOf(warnings);
         resolver = new RequestResolver(plan.definitions());
+        prefixes = plan.sources().stream().map(BucketSource::prefix).collect(ImmutableSet.toImmutableSet());
         for (BucketSource source : plan.sources()) {
             CollectionPattern pattern = source.query().collections();
             (pattern.isPrefix() ? evaluatorsByPrefix : evaluatorsByName)
@@ -99,6 +101,11 @@ public final class CompiledRules implements SyncRules {
         return plan.sources().stream()
                 .anyMatch(source -> bucket.startsWith(source.prefix() + "[")
                         && source.query().getTablePattern().matchesCollection(table));
+    }
+
+    @Override
+    public boolean fillsBucket(String bucket) {
+        return !bucket.isEmpty() && prefixes.contains(SyncRules.getBucketPrefix(bucket));
     }
 
     @Override

@@ -98,10 +98,12 @@ final class Catalog {
                 .toList();
     }
 
-    /** Returns the selected collections, and fails with the first that cannot be replicated even with post-images. */
+    /** Returns the selected collections, and fails with the first required one that cannot be replicated even with post-images. */
     List<Entry> listSupportedEntries(CollectionFilter filter) {
         List<Entry> entries = listEntries(filter);
-        entries.forEach(this::checkSupported);
+        entries.stream()
+                .filter(entry -> filter.requiresCollection(entry.name()))
+                .forEach(this::checkSupported);
         return entries;
     }
 

@@ -1,0 +1,303 @@
+package io.sentinelsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.protocol.DisputedKeys;
+import io.sentinelsync.source.CollectionFilter;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
+import io.sentinelsync.stream.Operation;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Stages rules in a stream that serves the collections {@code orders} and {@code parts} in the first owner's bucket. */
+@ParameterizedClass(name = "seed={0}")
+@MethodSource("io.sentinelsync.simulation.ScenarioTestBase#listSeeds")
+class StagedRulesTest {
+    private static final String ORDERS = "orders";
+    private static final String PARTS = "parts";
+    private static final String LOGS = "logs";
+    private static final int DOCUMENT_COUNT = 60;
+    private static final int FIRST_OWNER = 1;
+    private static final int SECOND_OWNER = 2;
+    private static final int BOTH_OWNERS = FIRST_OWNER | SECOND_OWNER;
+    private static final String SERVED_BUCKET = "owner0";
+    private static final CollectionFilter SERVED = CollectionFilter.of(List.of(ORDERS, PARTS), List.of());
+    private static final CollectionFilter WITH_LOGS = CollectionFilter.of(List.of(ORDERS, PARTS, LOGS), List.of());
+    private static final Map<String, Integer> SERVED_MASKS = Map.of(ORDERS, FIRST_OWNER, PARTS, FIRST_OWNER);
+    private static final Map<String, Integer> SECOND_ORDERS = Map.of(ORDERS, BOTH_OWNERS, PARTS, FIRST_OWNER);
+    private static final Map<String, Integer> SECOND_LOGS =
+            Map.of(ORDERS, FIRST_OWNER, PARTS, FIRST_OWNER, LOGS, SECOND_OWNER);
+
+    private static final Map<String, Integer> SECOND_ORDERS_AND_LOGS =
+            Map.of(ORDERS, BOTH_OWNERS, PARTS, FIRST_OWNER, LOGS, SECOND_OWNER);
+
+    private final Simulation simulation;
+    private final EventLoop loop;
+    private final ModelSource source;
+    private final ModelStream stream;
+    private final int initialEntryCount;
+
+    StagedRulesTest(long seed) {
+        simulation = new Simulation(seed, Defect.NONE);
+        loop = simulation.loop;
+        source = simulation.source;
+        simulation.startSpools();
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            source.putDocument(ORDERS, id, BOTH_OWNERS, false);
+            source.putDocument(LOGS, id, SECOND_OWNER, false);
+        }
+        source.putDocument(PARTS, 0, FIRST_OWNER, false);
+        stream = simulation.addStream(BOTH_OWNERS, SERVED);
+        stream.changeRulesAndNames(SERVED, SERVED_MASKS);
+        simulation.awaitConvergence();
+        loop.runFor(Duration.ofSeconds(2));
+        initialEntryCount = stream.entries.size();
+        simulation.workers.forEach(worker -> worker.scannedCollections.clear());
+    }
+
+    @AfterEach
+    void cancelCoroutines() {
+        loop.coroutines.cancelCoroutines();
+    }
+
+    @Test
+    void scansOnlyTheCollectionsOfNewBucketsAndWritesToNoServedBucket() {
+        stageCompletely(SERVED, SECOND_ORDERS, 0);
+        assertThat(takeScannedCollections()).containsExactly(ORDERS);
+
+        switchAndConverge();
+
+        assertThat(takeScannedCollections()).isEmpty();
+        assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+        assertThat(listOperations(bucket -> true)).hasSize(DOCUMENT_COUNT);
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void switchesToAnAddedCollectionWithoutScanningItAgain() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        assertThat(takeScannedCollections()).containsExactly(LOGS);
+
+        switchAndConverge();
+
+        assertThat(takeScannedCollections()).isEmpty();
+    }
+
+    @Test
+    void retiresBucketsWithoutReadingTheSource() {
+        stageCompletely(CollectionFilter.of(List.of(PARTS), List.of()), SERVED_MASKS, 0);
+        assertThat(takeScannedCollections()).containsExactly(PARTS);
+
+        switchAndConverge();
+
+        assertThat(takeScannedCollections()).isEmpty();
+        assertThat(listOperations(SERVED_BUCKET::equals))
+                .hasSize(DOCUMENT_COUNT + 1)
+                .allMatch(operation -> operation.kind() == Operation.Kind.REMOVE);
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void removesTheStagedRowsAfterCancellationAtAnyPoint() {
+        simulation.chunkDelay = Duration.ofMillis(100);
+        stream.stageRules(WITH_LOGS, SECOND_ORDERS_AND_LOGS, 0);
+        loop.runFor(loop.drawDuration(3000));
+
+        stream.cancelStaging();
+        simulation.awaitConvergence();
+
+        assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void keepsTheServedRowsOfDocumentsThatAStagedQueryRejectsUntilTheSwitch() {
+        stageCompletely(SERVED, SECOND_ORDERS, SECOND_OWNER);
+
+        assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+        assertThat(stream.getProgress().rejectedDocumentCount()).isZero();
+        assertThat(DisputedKeys.findServedDocument(stream)).get().asString().contains("A query fails.");
+
+        switchAndConverge();
+        assertThat(stream.getProgress().rejectedDocumentCount())
+                .isPositive()
+                .isEqualTo(listOperations(SERVED_BUCKET::equals).size());
+        assertThat(DisputedKeys.findServedDocument(stream)).isEmpty();
+    }
+
+    @Test
+    void publishesTheDocumentsThatOnlyTheRetiredQueryRejectedWithTheSwitch() {
+        stageCompletely(SERVED, SECOND_ORDERS, SECOND_OWNER);
+        switchAndConverge();
+
+        stageCompletely(SERVED, SERVED_MASKS, 0);
+        switchAndConverge();
+
+        assertThat(stream.getProgress().rejectedDocumentCount()).isZero();
+    }
+
+    @Test
+    void resnapshotsIfTheStagedScanFindsADifferenceInAServedBucket() {
+        source.hidesMissingKeys = true;
+        source.beforeProbe = StagedRulesTest::failRead;
+        simulation.truncateCollection(ORDERS);
+
+        stageCompletely(SERVED, SECOND_ORDERS, 0);
+
+        assertThat(stream.events).anyMatch(event -> event.hasCode(ReplicatorError.COLLECTION_REPLACED));
+        assertThat(stream.getProgress().resnapshotCount()).isEqualTo(1);
+    }
+
+    @Test
+    void resendsNoServedRowInAResnapshotDuringStaging() {
+        startEndlessStaging(SERVED, SECOND_ORDERS);
+
+        stream.getLeader().requestResnapshot();
+        simulation.runUntil(() -> stream.getProgress().resnapshotCount() == 1);
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+        assertRequestIsAnswered();
+
+        assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+    }
+
+    @Test
+    void answersRequestsWhileTheStagedScanMakesNoProgressAndAnotherCollectionIsDropped() {
+        startEndlessStaging(WITH_LOGS, SECOND_ORDERS_AND_LOGS);
+        source.putDocument(ORDERS, 1, BOTH_OWNERS, false);
+        source.putDocument(LOGS, 1, SECOND_OWNER, false);
+        assertRequestIsAnswered();
+
+        source.moveCollection(PARTS, null, loop.drawChance(0.5));
+        simulation.exemptCollection(PARTS);
+        assertRequestIsAnswered();
+        loop.runFor(Simulation.SETTINGS.stallTimeout());
+
+        assertThat(stream.getProgress().resnapshotCount()).isEqualTo(1);
+        assertThat(stream.getLeader().protocol.getHealth(loop.getNanos()).stall())
+                .isNull();
+        assertThat(stream.findStagingState().orElseThrow().plan().reason().code())
+                .isEqualTo("SOURCE_TIMEOUT");
+    }
+
+    @Test
+    void scansAStagedCollectionAgainAfterItsReplacementWithoutStoppingTheStream() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+
+        source.moveCollection(LOGS, null, loop.drawChance(0.5));
+        simulation.exemptCollection(LOGS);
+        source.putDocument(LOGS, DOCUMENT_COUNT, SECOND_OWNER, false);
+        loop.runFor(Duration.ofSeconds(15));
+        takeScannedCollections();
+        switchAndConverge();
+
+        assertThat(takeScannedCollections()).isEmpty();
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void publishesNoRowsOfAStagedCollectionThatWasTruncatedBeforeTheSwitch() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        simulation.truncateCollection(LOGS);
+        assertRequestIsAnswered();
+
+        stream.switchToStagedRules();
+        simulation.runUntil(() -> stream.getProgress().rules().published()
+                == stream.getLatestRules().revision());
+
+        assertThat(stream.checker.hasConverged()).isTrue();
+    }
+
+    @Test
+    void failsOnlyTheStagingIfItsCollectionCannotBeReplicated() {
+        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
+
+        simulation.beforeStagedPoll = () -> {
+            throw new SourceException(SourceError.COLLECTION_UNSUPPORTED, "logs is a view.");
+        };
+        simulation.runUntil(() -> stream.findStagingState().orElseThrow().hasFailed());
+        assertRequestIsAnswered();
+        stream.cancelStaging();
+        simulation.awaitConvergence();
+
+        assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void publishesARevocationWithoutWaitingForTheStagedScan() {
+        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
+
+        stream.changeRulesAndNames(SERVED, Map.of(ORDERS, 0, PARTS, FIRST_OWNER));
+        simulation.awaitConvergence();
+
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void scansWhatIsMissingIfTheSwitchArrivesEarly() {
+        startEndlessStaging(WITH_LOGS, SECOND_ORDERS_AND_LOGS);
+
+        stream.switchToStagedRules();
+        simulation.runUntil(() -> stream.getProgress().rules().isChanging());
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+        simulation.awaitConvergence();
+
+        assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+    }
+
+    private void startEndlessStaging(CollectionFilter collections, Map<String, Integer> masks) {
+        simulation.workers.forEach(worker ->
+                worker.unreadableCollections.addAll(masks.equals(SECOND_LOGS) ? List.of(LOGS) : List.of(LOGS, ORDERS)));
+        stream.stageRules(collections, masks, 0);
+        simulation.runUntil(() -> stream.findStagingState()
+                .filter(state -> !state.plan().ranges().isEmpty())
+                .isPresent());
+    }
+
+    private void stageCompletely(CollectionFilter collections, Map<String, Integer> masks, int failingOwnerMask) {
+        stream.stageRules(collections, masks, failingOwnerMask);
+        simulation.runUntil(stream::isStagingComplete);
+    }
+
+    private void switchAndConverge() {
+        stream.switchToStagedRules();
+        simulation.awaitConvergence();
+    }
+
+    private void assertRequestIsAnswered() {
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(15));
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
+    }
+
+    private static void failRead() {
+        throw new SourceException(SourceError.SOURCE_TIMEOUT, "The read has timed out.");
+    }
+
+    private List<Operation> listOperations(Predicate<String> includesBucket) {
+        return stream.entries.stream()
+                .skip(initialEntryCount)
+                .flatMap(entry -> entry.operations().stream())
+                .filter(operation -> includesBucket.test(operation.bucket()))
+                .toList();
+    }
+
+    private Set<String> takeScannedCollections() {
+        Set<String> collections = new HashSet<>();
+        for (ModelWorker worker : simulation.workers) {
+            collections.addAll(worker.scannedCollections);
+            worker.scannedCollections.clear();
+        }
+        return collections;
+    }
+}
