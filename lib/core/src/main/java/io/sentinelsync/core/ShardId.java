@@ -14,9 +14,6 @@ import com.fasterxml.jackson.annotation.JsonValue;
 public record ShardId(long value) implements Comparable<ShardId> {
     public static final int MAX_COUNT = 64;
 
-    /** A node accepts a deployment with several shards only if this system property is true. It is for tests. */
-    public static final String TEST_PROPERTY = "sentinelsync.test.streamShards";
-
     /** Returns shard {@code index} of a stream that has {@code count} shards. */
     public static ShardId of(StreamId streamId, int index, int count) {
         if (!isValidCount(count) || index < 0 || index >= count) {
