@@ -119,8 +119,4 @@ public record MigrationView(
         }
         return candidate.isRolledBack() ? "Rolled back" : "Waiting for the operator at %s of users".formatted(share);
     }
-
-    static @Nullable MigrationView fromActive(RuleSetState ruleSet) {
-        return fromActive(ruleSet, null);
-    }
 }

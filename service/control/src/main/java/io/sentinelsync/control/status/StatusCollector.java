@@ -252,7 +252,7 @@ public final class StatusCollector {
                 status.leader() == null ? null : tokenExpiresInSeconds,
                 SpoolConditions.computeResumableSeconds(status, tokenExpiresInSeconds, spools),
                 isActive || candidate == null
-                        ? MigrationView.fromActive(ruleSet)
+                        ? MigrationView.fromActive(ruleSet, status.staging())
                         : MigrationView.fromCandidate(ruleSet, candidate, status.state()),
                 status.leader() == null ? null : status.lagMillis(),
                 status.leader() == null ? null : status.tokenAgeMillis(),
