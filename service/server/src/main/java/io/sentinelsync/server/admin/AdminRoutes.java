@@ -121,7 +121,8 @@ public final class AdminRoutes {
 
     public void addRuleSetRoutes(RuleSets ruleSets, StatusCollector status, SentinelService sentinel) {
         // PUT /admin/rule-sets/:name (`rules deploy`): Takes `{rules, audience?, requiredClaim?, migrate?, manual?,
-        // acceptRowLoss?, migrationSeconds?, retireAfterSeconds?, shardCount?}`, where `audience` is a string or a
+        // acceptRowLoss?, migrationSeconds?, retireAfterSeconds?, shardCount?, partialCheckpoints?}`, where `audience`
+        // is a string or a
         // list. Returns
         // `{streamId, version, changed, streamCreated, inPlace, warnings, message, holdReason, nextStep}`. `message`
         // says what changed, and `holdReason` is null unless the deployment is already held.
