@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import static io.sentinelsync.raft.RatisInternalsTest.getMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -33,6 +35,7 @@ class PipelineTermTest {
                 .as("one leader committed every entry")
                 .isTrue();
         checkHeartbeatsBypassFullWindow(Path.of(arguments[0], "stalled"));
+        checkHeartbeatsBypassUnsyncedEntries(Path.of(arguments[0], "unsynced"));
         System.exit(0);
     }
 
@@ -67,6 +70,51 @@ class PipelineTermTest {
             assertThat(attemptCount)
                     .as("pipelines that an election interrupted")
                     .isLessThan(10);
+        }
+    }
+
+    @Test
+    void sendsHeartbeatsOnConnectionWithoutEntries() {
+        assertThat(RaftProtocol.HEARTBEAT.trafficClass())
+                .isNotIn(RaftProtocol.APPEND.trafficClass(), RaftProtocol.APPEND_BULK.trafficClass());
+    }
+
+    /** One follower never syncs its entries, so it answers no heartbeat that waits for them, whatever the timeout. */
+    private static void checkHeartbeatsBypassUnsyncedEntries(Path groupDirectory) throws IOException {
+        try (var group = new TestGroup(groupDirectory, 3)) {
+            group.awaitConvergence();
+            int leader = group.awaitLeader();
+            int follower = (leader + 1) % 3;
+            String memberId =
+                    getMember(group, follower).getDivision().getMemberId().toString();
+            group.stopNodes(follower);
+            var syncGate = new CompletableFuture<Boolean>();
+            CodeInjectionForTesting.put(
+                    "SegmentedRaftLogWorker.runWorker",
+                    (localId, remoteId, arguments) ->
+                            Thread.currentThread().getName().contains(memberId) && syncGate.join());
+            try {
+                group.startNodes(follower);
+                long lastIndex = group.commitEntries(10, 100_000);
+                await().atMost(TestGroup.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(() -> getMember(group, follower)
+                                        .getDivision()
+                                        .getRaftLog()
+                                        .getNextIndex()
+                                > lastIndex);
+                PipelinedAppender appender = getMember(group, leader).getAppenders().stream()
+                        .filter(candidate -> candidate
+                                .getMember()
+                                .equals(group.getMembers(follower).get(0)))
+                        .findFirst()
+                        .orElseThrow();
+
+                assertThat(appender.confirmTerm().join()).isTrue();
+                assertThat(appender.getMatchIndex()).isLessThan(lastIndex);
+            } finally {
+                syncGate.complete(true);
+            }
         }
     }
 

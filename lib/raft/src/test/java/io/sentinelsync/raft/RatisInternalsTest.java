@@ -201,7 +201,7 @@ class RatisInternalsTest {
         return getMember(group, group.awaitLeader());
     }
 
-    private static RatisMember getMember(TestGroup group, int nodeIndex) {
+    static RatisMember getMember(TestGroup group, int nodeIndex) {
         return ((RatisLog) group.getNode(nodeIndex).log()).getRunningMember();
     }
 }

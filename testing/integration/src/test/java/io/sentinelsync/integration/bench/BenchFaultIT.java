@@ -77,7 +77,9 @@ class BenchFaultIT {
                 - {at_s: 9, action: crash, target: "replicator_of:field_v2", restart_after_s: 2}
                 """);
 
-        assertThat(report.metrics().get("full_downloads").count()).isGreaterThanOrEqualTo(60);
+        // A cutover waits for a lagging stream, so on a slow machine the 60 tablets move only during the drain.
+        assertThat(report.windows().get(0).metrics().get("full_downloads").count())
+                .isGreaterThanOrEqualTo(60);
     }
 
     private Report runChecked(String scenario) throws IOException, InterruptedException {

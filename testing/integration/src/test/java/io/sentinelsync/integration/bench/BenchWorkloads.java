@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Resources;
 import io.sentinelsync.bench.fault.ActionOutcome;
 import io.sentinelsync.bench.report.Report;
+import io.sentinelsync.bench.report.ReportBuilder;
 import io.sentinelsync.bench.run.BenchSettings;
 import io.sentinelsync.bench.run.Benchmark;
+import io.sentinelsync.bench.workload.Interval;
 import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 public final class BenchWorkloads {
     private BenchWorkloads() {}
@@ -22,10 +25,16 @@ public final class BenchWorkloads {
                 + scenario;
     }
 
-    /** Runs the workload {@code text} on a new cluster, and requires that every action ran and every check passed. */
+    /**
+     * Runs the workload {@code text} on a new cluster, and requires that every action ran and every check passed. The report's first
+     * window lasts from the start of the measured period to the end of the drain.
+     */
     static Report runChecked(String text, Path directory) throws IOException, InterruptedException {
-        Report report = Benchmark.runWorkload(
-                new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory));
+        Report report = ReportBuilder.createReport(
+                Benchmark.measureWorkload(
+                        new BenchSettings(new WorkloadFile("light-load.yaml", text, Overrides.NONE), directory)),
+                List.of(new Interval(0, Integer.MAX_VALUE)),
+                List.of());
         String summary = report.formatSummary() + "\nLogs: " + directory;
 
         assertThat(report.violations()).as(summary).isEmpty();
