@@ -3,7 +3,7 @@
 All 370 test classes of 163c8df ran once in 15 shards, each pinned to two virtual processors of one busy machine. Two cases failed.
 
 - `MongoDataIT`: MongoDB refused the transaction of 500,000 changes as too large for its cache of 2 GB. With 4 GB the class passed on two cores.
-- `BenchFaultIT.keepsInvariantsThroughMigrationMembershipChangesAndCrash` **still fails there.** It finds no violation, but counts fewer than the 60 full downloads that its cutovers must cause. The test is unchanged.
+- `BenchFaultIT.keepsInvariantsThroughMigrationMembershipChangesAndCrash` failed there. It found no violation, but counted fewer than the 60 full downloads that its cutovers must cause.
 
 | Build | Full downloads in each run |
 |---|---|
@@ -24,4 +24,8 @@ Three later runs of that workload with `sentinel-sync bench` on two virtual proc
 | 8.2 s | 0 | 60, from second 23 to 25 |
 
 A migration moves no user to a stream that lags by more than 2 s. On a starved machine the first cutover and its rollback therefore move nobody, and the last one ends after the measured period.
-Every client still moves once. So the assertion depends on speed, and the test, which is unchanged, can still fail on two cores.
+Every client still moves once. So the assertion depended on speed.
+
+## The replacement
+
+The case now counts the full downloads from the start of the measured period to the end of the drain. Its workload and its minimum of 60 are unchanged. It passed in one run on two virtual processors of a busy machine.

@@ -28,3 +28,8 @@ A deployment that changes only the two keys keeps the stream and its stored text
 ## Cost
 
 During a migration that changes the audience or the claim, a further deployment must name its values. It formerly inherited those of the new version, or restored those of the old rules.
+
+## Deleting the history was tried
+
+Without `TokenPolicyHistory`, six cases of `DeploymentSequenceTest` failed. In each, a deployment of an earlier file without the two keys opened its rules to an audience that they had never had.
+Once a version is deleted, only the history knows its values. So it can go only when every file must state them.
