@@ -17,7 +17,7 @@ document in neither collection. An independent model tester found it on real pro
 | Leave the repetition to the gateway, as for an event before a scan | It resends after 500 ms at the earliest. That case now uses the stream's repetition too |
 | Forget a nonce once it is answered | Two streams of a rule set would take each other's repetitions for new requests, and repeat them without end |
 
-**Tests.** All 15 cases of `ShortLivedCollectionTest` gave an early answer before the fix. An earlier scenario had hidden the fault, because the stream logged a later checkpoint in the answer's entry. A write directly before the bump
+**Tests.** On real processes with a delivery of 100 ms, 9 of 12 answers were early without the repetition, and 0 of 12 with it. All 15 cases of `ShortLivedCollectionTest` gave an early answer before the fix. An earlier scenario had hidden the fault, because the stream logged a later checkpoint in the answer's entry. A write directly before the bump
 makes it log that bump's checkpoint first. A third of the seeds of `RandomSimulationTest` with one shard and no clients, and two thirds of `RandomRoundTest`, now have rules without a wildcard, so that a listing runs beside its bump.
 
 **What remains.** A migration's candidate that is fenced again while its check runs publishes the last checkpoint below the new fence, which can precede that check's listing. A wrong answer then also needs a gateway that has missed

@@ -16,4 +16,7 @@ names a collection without its database, and stored rules can have a qualifier t
 | The check for lost data after a repair | Compares each database with the tables that only it fills | The sum alone: the documents of `erp` hid the drop of `app` |
 | Azure DocumentDB | Refused. Its documentation describes change streams of collections and databases, and no order between them | Relying on the cluster scope that the service already uses there. Rounds and the detection of renames would also need a listing for each database |
 
-**Not measured.** The cost of the deployment's cursor. Its filter computes the qualified name for each oplog entry, also for databases that no rule reads.
+**Cost.** The deployment's cursor computes the qualified name for each oplog entry, also for databases that no rule reads. Skipping 300,000 writes of a third database took 0.9 to 1.3 s on MongoDB 8.0 and 1.9 to 2.4 s on
+7.0, against 0.5 to 0.8 s and 1.4 to 1.7 s for the database's own cursor. Those are three alternating runs each on a shared machine. The rate of delivered events was not measured.
+
+**Tests.** Without the comparison for each database, `SeveralDatabasesIT` dropped `app` and no hold followed. Its first run through mongos failed for another reason: the service's mongos had cached the user from before the grant.
