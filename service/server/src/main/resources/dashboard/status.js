@@ -71,13 +71,13 @@ function findLargestBacklog({ backlogs = [] }) {
 }
 
 /** @param {ApiObject} stream */
-function describeStream({ snapshot, migration, percent, reason }) {
+function describeStream({ snapshot, staging, migration, percent, reason }) {
   if (!snapshot && !migration) return reason;
   const remaining = snapshot?.estimatedRemainingSeconds;
   const activity = snapshot
     ? `${formatBytes(snapshot.scannedBytes)} scanned${remaining === null ? '' : `, ${formatDuration(remaining)} left`}`
     : migration.description;
-  const bar = createElement('progress', [], { value: snapshot?.fraction ?? percent / 100 });
+  const bar = createElement('progress', [], { value: snapshot?.fraction ?? staging?.fraction ?? percent / 100 });
   return createElement('span', [bar, `${activity}. ${reason} ${migration?.nextStep ?? ''}`]);
 }
 

@@ -85,44 +85,4 @@ public record StreamStatus(
      * @param changeCount source changes applied, including those outside the stream's rules
      */
     public record Counters(long changeCount, long operationCount, long logIndex, long logBytes, long indexBytes) {}
-
-    /** Creates the status of a stream that stages no rules. */
-    public StreamStatus(
-            StreamId id,
-            @Nullable NodeId leader,
-            StreamState state,
-            String reasonCode,
-            String reason,
-            long checkpointId,
-            long resnapshotCount,
-            String lastSnapshotReason,
-            long lagMillis,
-            long storageLagMillis,
-            long tokenAgeMillis,
-            boolean readsSpools,
-            long ownCursorMillis,
-            @Nullable SnapshotProgress snapshot,
-            long rejectedDocumentCount,
-            List<RejectedDocument> rejectedDocuments,
-            Counters counters) {
-        this(
-                id,
-                leader,
-                state,
-                reasonCode,
-                reason,
-                checkpointId,
-                resnapshotCount,
-                lastSnapshotReason,
-                lagMillis,
-                storageLagMillis,
-                tokenAgeMillis,
-                readsSpools,
-                ownCursorMillis,
-                snapshot,
-                rejectedDocumentCount,
-                rejectedDocuments,
-                counters,
-                null);
-    }
 }

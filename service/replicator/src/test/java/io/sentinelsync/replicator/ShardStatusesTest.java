@@ -66,6 +66,7 @@ class ShardStatusesTest {
                 null,
                 3,
                 List.of(),
-                new StreamStatus.Counters(100, 10, 5, 7, 9));
+                new StreamStatus.Counters(100, 10, 5, 7, 9),
+                null);
     }
 }

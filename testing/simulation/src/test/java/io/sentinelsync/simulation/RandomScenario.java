@@ -2,6 +2,7 @@ package io.sentinelsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
@@ -181,16 +182,29 @@ final class RandomScenario {
         Optional.ofNullable(unreportedChanges).ifPresent(UnreportedChangeFaults::cancelSteps);
         simulation.messageFaultProbability = 0;
         Optional.ofNullable(clusterFaults).ifPresent(ClusterFaults::awaitConvergence);
-        long stoppedAtNanos = loop.getNanos();
-        simulation.awaitConvergence();
-        assertThat(Duration.ofNanos(loop.getNanos() - stoppedAtNanos))
-                .as("recovery time")
-                .isLessThan(MAX_RECOVERY_TIME);
+        if (simulation.streams.stream()
+                .anyMatch(stream -> stream.getLatestRules().staged() != null)) {
+            // A staged scan starts only after the recovery, so the rest of that deployment gets a limit of its own.
+            assertRecovers(() -> {
+                Map<ModelStream, Long> nonces = Maps.toMap(simulation.streams, ModelStream::requestCheckpoint);
+                simulation.runUntil(() -> nonces.entrySet().stream()
+                        .allMatch(request -> request.getKey().checker.isAnswered(request.getValue())));
+            });
+        }
+        assertRecovers(simulation::awaitConvergence);
         boolean hasCause =
                 losesHistory || unreportedChanges != null || (hasClients && clusterFaults.hasRestoredNodes());
         if (!hasCause && countResnapshots() > 0) {
             throw new PromiseChecker.Violation("P5: resnapshotCount=%d has no cause".formatted(countResnapshots()));
         }
+    }
+
+    private void assertRecovers(Runnable wait) {
+        long startNanos = loop.getNanos();
+        wait.run();
+        assertThat(Duration.ofNanos(loop.getNanos() - startNanos))
+                .as("recovery time")
+                .isLessThan(MAX_RECOVERY_TIME);
     }
 
     private void runIdleHours() {

@@ -28,8 +28,19 @@ public record RulesHistory(
     /** The revisions above {@code afterRevision} and through {@code throughRevision}, whose bucket names satisfy I11. */
     public record CheckedRevisions(int afterRevision, int throughRevision) {}
 
-    /** Rules that the stream has not applied, and why. */
-    public record HeldRules(String text, String reason) {}
+    /**
+     * Rules that the stream has not applied, and why.
+     *
+     * @param unchecked whether the reason is not a result of the checks, so that a confirmation must not skip them
+     */
+    public record HeldRules(
+            String text,
+            String reason,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchecked) {
+        public HeldRules(String text, String reason) {
+            this(text, reason, false);
+        }
+    }
 
     /** Creates a history as releases 0.3 to 0.5 store it. */
     public RulesHistory(List<StreamRules> revisions, @Nullable String rollbackText, @Nullable HeldRules held) {

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 public interface DeploymentPlanner {
     /** {@code rules} is the stream's next revision, and is null unless the plan is a change in place or a staged one. */
     record Decision(DeploymentPlan plan, @Nullable StreamRules rules) {
+        /** Returns this decision as the action {@code confirm} takes it. The plan of a staged change is held only for its estimate of the disks. */
+        Decision withConfirmation() {
+            return plan.method() == DeploymentPlan.Method.STAGED
+                    ? new Decision(new DeploymentPlan(plan.method(), plan.reason(), plan.estimate(), null), rules)
+                    : this;
+        }
+
         /** Starts or holds the change to {@code rules}. That cancels a staged deployment, unless it has those rules. */
         RulesHistory applyTo(RulesHistory history, boolean acceptsRowLoss, boolean isRollback) {
             StreamRules next = requireNonNull(rules);
@@ -20,7 +27,8 @@ public interface DeploymentPlanner {
             }
             if (plan.holdReason() != null) {
                 return history.withoutPendingDeployment()
-                        .withHeld(new RulesHistory.HeldRules(next.text(), plan.holdReason()));
+                        .withHeld(new RulesHistory.HeldRules(
+                                next.text(), plan.holdReason(), plan.method() == DeploymentPlan.Method.STAGED));
             }
             return plan.method() == DeploymentPlan.Method.STAGED
                     ? history.withStaging(next, acceptsRowLoss, isRollback)

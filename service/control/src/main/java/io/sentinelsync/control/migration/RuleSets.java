@@ -295,7 +295,8 @@ public final class RuleSets {
                     || !policyHistory.listPolicies(rules.getFingerprint()).contains(policy)) {
                 methods.checkEarlierPolicy(initial.get(), policyHistory, request, rules);
             }
-            Decision decision = methods.decideMethod(metadataView, initial.get(), request, rules, false);
+            Decision planned = methods.decideMethod(metadataView, initial.get(), request, rules, false);
+            Decision decision = isConfirmation ? planned.withConfirmation() : planned;
             if (decision.rules() != null) {
                 return changeInPlace(
                         initial.get(),
@@ -488,12 +489,23 @@ public final class RuleSets {
                         "is held after a restore, and a rollback would serve even earlier rules. Remedy: deploy the current rules with %s."
                                 .formatted(RuleSetMessages.formatDeployCommand(name)));
             }
+            boolean acceptsRowLoss =
+                    initial.getHeldRules() == null || !initial.getHeldRules().unchecked();
             // The rules are planned again, because their collections can have grown.
             DeployResult result = deployRules(
                     latest,
                     name,
                     new DeployRequest(
-                            rulesText, null, null, null, false, true, command.migrationSeconds(), null, false, null),
+                            rulesText,
+                            null,
+                            null,
+                            null,
+                            false,
+                            acceptsRowLoss,
+                            command.migrationSeconds(),
+                            null,
+                            false,
+                            null),
                     connectionCount.getAsLong(),
                     initial.getHeldRules() == null,
                     initial.getHeldRules() != null);

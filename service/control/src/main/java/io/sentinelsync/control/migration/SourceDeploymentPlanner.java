@@ -187,7 +187,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             cost.addCollection();
             cost.addDocuments(size.documentCount(), size.sourceBytes());
             if (cost.isExcessive(0)) {
-                return planStaging(active, rulesText, collection, status, acceptsRowLoss, isDryRun);
+                return planStaging(active, rulesText, collection, status, isDryRun);
             }
         }
         // The statistics of a collection can be wrong, so the read has the same limit.
@@ -195,7 +195,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         var preview = new ChangePreview(scope);
         for (String collection : collections) {
             if (!previewCollection(active.id(), collection, preview, cost)) {
-                return planStaging(active, rulesText, collection, status, acceptsRowLoss, isDryRun);
+                return planStaging(active, rulesText, collection, status, isDryRun);
             }
         }
         List<String> holdReasons = acceptsRowLoss
@@ -220,12 +220,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
     /** Plans a change whose scan of {@code largeCollection} is too large to wait for. */
     private Decision planStaging(
-            StreamRecord active,
-            String rulesText,
-            String largeCollection,
-            StreamStatus status,
-            boolean acceptsRowLoss,
-            boolean isDryRun) {
+            StreamRecord active, String rulesText, String largeCollection, StreamStatus status, boolean isDryRun) {
         String cause = "In place, the scan of collection=%s would make confirmations wait for more than about 2 s."
                 .formatted(largeCollection);
         if (!Boolean.getBoolean(TEST_PROPERTY)) {
@@ -245,10 +240,8 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                 .toList();
         var additions = new CompiledRules(change.getAdditions(), List.of());
         CollectionSize size = estimateSize(collections, additions);
-        Optional<String> shortage = acceptsRowLoss
-                ? Optional.empty()
-                : StagingCosts.findDiskShortage(resources.listDisks(), size.clientBytes());
-        if (!isDryRun && shortage.isEmpty()) {
+        Optional<String> shortage = StagingCosts.findDiskShortage(resources.listDisks(), size.clientBytes());
+        if (!isDryRun) {
             enablePostImages(scope.after());
         }
         String reason =

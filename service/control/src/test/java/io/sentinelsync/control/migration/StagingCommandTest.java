@@ -110,6 +110,16 @@ class StagingCommandTest {
     }
 
     @Test
+    void stillChecksRulesThatAreConfirmedAfterTheirStagingHasFailed() {
+        runStep(createProgress(0, true), 0, List.of());
+
+        assertThat(applyAction("confirm")).contains("Started to stage version 2.");
+        completeScan(List.of("Rows would be lost."));
+
+        assertThat(getState().getHeldRules().reason()).contains("Rows would be lost.");
+    }
+
+    @Test
     void cancelsTheStagingBeforeADiskReachesItsReserve() {
         var disk = new ClusterResources.Disk(new NodeId("node1"), 5L << 30, 100L << 30);
         assertThat(StagingCosts.findDiskShortage(List.of(disk), 1L << 30)).isEmpty();

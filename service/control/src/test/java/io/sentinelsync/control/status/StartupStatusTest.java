@@ -101,7 +101,8 @@ class StartupStatusTest {
                 null,
                 0,
                 List.of(),
-                new StreamStatus.Counters(0, 0, 0, 0, 0));
+                new StreamStatus.Counters(0, 0, 0, 0, 0),
+                null);
         var stream = new StreamView(
                 status,
                 NODE_IDS,

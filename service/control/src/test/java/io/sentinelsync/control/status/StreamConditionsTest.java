@@ -95,7 +95,8 @@ class StreamConditionsTest {
                 null,
                 0,
                 List.of(),
-                new StreamStatus.Counters(0, 0, 0, 0, 0));
+                new StreamStatus.Counters(0, 0, 0, 0, 0),
+                null);
         return new StreamView(
                 status,
                 List.of(NODE_ID),
