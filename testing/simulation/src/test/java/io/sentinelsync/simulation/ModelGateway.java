@@ -203,7 +203,7 @@ final class ModelGateway implements Feeds, BucketReader {
 
     private void handleTimer() {
         bucketBudget.onTimer();
-        connectBudget.onTimer();
+        connectBudget.onTimer(0);
         actor.onTimer();
         process.scheduleTask(RuleSetActor.TICK_INTERVAL.toNanos(), this::handleTimer);
     }

@@ -78,6 +78,9 @@ public final class GatewayService implements AutoCloseable {
     private final Metadata.Subscription subscription;
     private final Future<?> ticker;
 
+    /** Confined to the thread of {@link #ticker}. */
+    private long nextTickNanos = System.nanoTime();
+
     @GuardedBy("this")
     private boolean isClosed;
     /**
@@ -283,7 +286,7 @@ public final class GatewayService implements AutoCloseable {
 
     private void onTimer() {
         environment.bucketBudget().onTimer();
-        environment.connectBudget().onTimer();
+        environment.connectBudget().onTimer(System.nanoTime() - nextTickNanos);
         // The first actor can take the tick's whole budgets, so the order varies.
         List<RuleSetActor> shuffledActors = new ArrayList<>(actors.values());
         Collections.shuffle(shuffledActors);
@@ -291,6 +294,7 @@ public final class GatewayService implements AutoCloseable {
         transport.tokenVerifier().refreshKeysIfDue();
         transport.connections().closeStalledStreams(environment.sendBudget());
         readiness.onTimer();
+        nextTickNanos = System.nanoTime() + RuleSetActor.TICK_INTERVAL.toNanos();
     }
 
     private void registerGauge(String name, Function<GatewayStatistics, Number> field) {

@@ -17,8 +17,10 @@ import java.util.concurrent.CompletableFuture;
 final class ConnectPacer {
     /** The actor and the stream's leader each process the subscriptions of a batch in one task. */
     static final int MAX_CONNECTS_PER_TICK = 500;
-    /** A tick starts this fraction of the queue even without a budget, so a sustained overload adds at most 5 s. */
-    static final int MIN_BATCH_DIVISOR = 50;
+    /** Even without a budget, a session starts within this many ticks, which is half of the SDKs' shortest timeout. */
+    static final int MAX_WAIT_TICKS = 150;
+    /** A tick starts at least this fraction of the urgent sessions. */
+    static final int MIN_URGENT_BATCH_DIVISOR = 50;
     /** Some SDKs request a checkpoint at every connect, which makes all their sessions urgent. */
     static final int MAX_UNBATCHED_URGENT_CONNECTS_PER_TICK = 4;
 
@@ -29,6 +31,8 @@ final class ConnectPacer {
     private final Map<Session, CompletableFuture<Void>> otherStarts = new LinkedHashMap<>();
     private int connectCountSinceTick;
     private int urgentCountSinceTick;
+    /** The queue's greatest length since it was empty. */
+    private int maxWaitingCount;
 
     ConnectPacer(ConnectBudget budget) {
         this.budget = budget;
@@ -69,10 +73,13 @@ final class ConnectPacer {
         urgentCountSinceTick = 0;
         int waitingCount = getWaitingCount();
         if (waitingCount == 0) {
+            maxWaitingCount = 0;
             return;
         }
+        maxWaitingCount = Math.max(maxWaitingCount, waitingCount);
         int batchSize = Ints.constrainToRange(
-                IntMath.divide(waitingCount, MIN_BATCH_DIVISOR, RoundingMode.CEILING),
+                IntMath.divide(maxWaitingCount, MAX_WAIT_TICKS, RoundingMode.CEILING)
+                        + IntMath.divide(urgentStarts.size(), MIN_URGENT_BATCH_DIVISOR, RoundingMode.CEILING),
                 budget.takeConnects(Math.min(waitingCount, MAX_CONNECTS_PER_TICK)),
                 MAX_CONNECTS_PER_TICK);
         for (int count = 0; count < batchSize && getWaitingCount() > 0; count++) {

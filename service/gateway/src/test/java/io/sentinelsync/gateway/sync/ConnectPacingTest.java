@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 /** The clients of a failed node connect at once. The clock is virtual. */
 class ConnectPacingTest {
     private static final int CORE_COUNT = 2;
-    private static final int CONNECTS_PER_TICK = CORE_COUNT * ConnectBudget.CONNECTS_PER_CORE_AND_TICK;
+    private static final int CONNECTS_PER_TICK = CORE_COUNT * ConnectBudget.MAX_CONNECTS_PER_CORE_AND_TICK;
     private static final long TICK_MILLIS = RuleSetActor.TICK_INTERVAL.toMillis();
     /** The queue then needs 5 s, which exceeds the model's message delays. */
-    private static final int CLIENT_COUNT = ConnectPacer.MIN_BATCH_DIVISOR * CONNECTS_PER_TICK;
+    private static final int CLIENT_COUNT = 50 * CONNECTS_PER_TICK;
 
     private final Simulation simulation = new Simulation(1, GatewayLimits.createDefault(), CORE_COUNT);
 
@@ -27,18 +27,46 @@ class ConnectPacingTest {
         simulation.advanceTime(5 * TICK_MILLIS + 90);
 
         // The actor that gets no budget still starts a fraction of its queue.
-        int minBatchSize = CLIENT_COUNT / 5 / ConnectPacer.MIN_BATCH_DIVISOR;
+        int minBatchSize = CLIENT_COUNT / 5 / ConnectPacer.MAX_WAIT_TICKS + 1;
         assertThat(countAdmittedSessions(0) + countAdmittedSessions(1))
-                .isBetween(CONNECTS_PER_TICK, 5 * (CONNECTS_PER_TICK + minBatchSize) + 4);
+                .isBetween(2 * minBatchSize, 5 * 2 * (minBatchSize + 1) + 4);
     }
 
     @Test
-    void exceedsBudgetForLongQueue() {
-        connectClients("user", 4 * CLIENT_COUNT, 0);
-
+    void reachesFullBudgetWhileTicksArePunctual() {
+        connectClients("user", CLIENT_COUNT, 0);
         simulation.advanceTime(20 * TICK_MILLIS);
+        int admittedCount = countAdmittedSessions(0);
 
-        assertThat(countAdmittedSessions(0)).isGreaterThan(2 * 20 * CONNECTS_PER_TICK);
+        simulation.advanceTime(10 * TICK_MILLIS);
+
+        assertThat(countAdmittedSessions(0) - admittedCount).isBetween(8 * CONNECTS_PER_TICK, 12 * CONNECTS_PER_TICK);
+    }
+
+    @Test
+    void spreadsConnectsOverMaxWaitWhileTicksAreLate() {
+        simulation.tickDelayNanos = 2 * ConnectBudget.MAX_TICK_DELAY_NANOS;
+        connectClients("user", CLIENT_COUNT, 0);
+
+        simulation.advanceTime(ConnectPacer.MAX_WAIT_TICKS / 2 * TICK_MILLIS);
+        assertThat(countAdmittedSessions(0)).isBetween(CLIENT_COUNT * 4 / 10, CLIENT_COUNT * 6 / 10);
+
+        simulation.advanceTime((ConnectPacer.MAX_WAIT_TICKS / 2 + 10) * TICK_MILLIS);
+        assertThat(countAdmittedSessions(0)).isEqualTo(CLIENT_COUNT);
+    }
+
+    @Test
+    void halvesBudgetAtLateTick() {
+        var budget = new ConnectBudget(CORE_COUNT);
+        for (int count = 0; count < 30; count++) {
+            budget.takeConnects(CLIENT_COUNT);
+            budget.onTimer(0);
+        }
+        assertThat(budget.takeConnects(CLIENT_COUNT)).isEqualTo(CONNECTS_PER_TICK);
+
+        budget.onTimer(2 * ConnectBudget.MAX_TICK_DELAY_NANOS);
+
+        assertThat(budget.takeConnects(CLIENT_COUNT)).isEqualTo(CONNECTS_PER_TICK / 2);
     }
 
     @Test

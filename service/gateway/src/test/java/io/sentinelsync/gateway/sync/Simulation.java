@@ -33,6 +33,7 @@ final class Simulation {
     final SendBudget sendBudget = new SendBudget(1 << 20);
     final BucketBudget bucketBudget;
     final ConnectBudget connectBudget;
+    long tickDelayNanos;
     final List<RuleSetActor> actors = new ArrayList<>();
     /** The time that a worker takes for a large bucket resolution. */
     long resolutionMillis = 5;
@@ -148,7 +149,7 @@ final class Simulation {
 
     private void tickActors() {
         bucketBudget.onTimer();
-        connectBudget.onTimer();
+        connectBudget.onTimer(tickDelayNanos);
         actors.forEach(RuleSetActor::onTimer);
         scheduleTask(RuleSetActor.TICK_INTERVAL.toMillis(), this::tickActors);
     }
