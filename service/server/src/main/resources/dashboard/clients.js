@@ -6,7 +6,7 @@ import { createTable, defineNameColumn, defineProseColumn, formatDuration, forma
 
 /** @type {Columns} */
 export const CLIENT_COLUMNS = {
-  Device: defineNameColumn((client) => client.clientId),
+  Device: defineProseColumn((client) => client.clientId),
   'Stale for': (client) => formatDuration(client.staleForSeconds) + (client.syncedAt ? '' : ', never synced'),
   'Last contact': (client) => formatTime(client.lastContactAt),
   'Rule set': defineNameColumn((client) => client.ruleSet),

@@ -22,6 +22,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CoreError;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
@@ -73,6 +74,24 @@ class ClusterNodeTest {
                     .until(() -> slow.liveness().findSlowness().isPresent()
                             && SlowNodes.isSlow(slow.metadata().getView(), slow.nodeId())
                             && cluster.awaitCoordinator() != slowIndex);
+        }
+    }
+
+    @Test
+    void reportsRecoveryAfterItsTimersWerePaused() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            ClusterClient client = cluster.getNode(0).getClient();
+
+            long recoveryNanos = CompletableFuture.supplyAsync(
+                            () -> {
+                                Uninterruptibles.sleepUninterruptibly(FailureTimeouts.scaleMillis(600));
+                                return client.liveness().getRecoveryNanos();
+                            },
+                            client.rpc().getControlLoop())
+                    .join();
+
+            assertThat(recoveryNanos).isPositive();
+            await().atMost(TestCluster.TIMEOUT).until(() -> client.liveness().getRecoveryNanos() == 0);
         }
     }
 

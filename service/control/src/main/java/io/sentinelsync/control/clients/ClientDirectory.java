@@ -133,7 +133,7 @@ public final class ClientDirectory implements AutoCloseable {
             open.store().flushWrites();
             updatedAtNanos = System.nanoTime();
             if (prunesEntries) {
-                open.pruner().pruneEntries(nowMillis);
+                open.pruner().pruneEntries(new ClientQueries(cluster).createPeerReader(), nowMillis);
             }
         } catch (ServiceException e) {
             closeStore();
@@ -157,9 +157,7 @@ public final class ClientDirectory implements AutoCloseable {
         if (open == null) {
             ClientStore store = ClientStore.open(rocks, directory);
             open = new OpenStore(
-                    store,
-                    new ClientRecorder(store, laggingStreams),
-                    new ClientPruner(store, MAX_ENTRY_BYTES, new ClientQueries(cluster)::readPeerEntries));
+                    store, new ClientRecorder(store, laggingStreams), new ClientPruner(store, MAX_ENTRY_BYTES));
             openStore = open;
         }
         return open;

@@ -26,20 +26,19 @@ final class ClientPruner {
 
     private final ClientStore store;
     private final long maxEntryBytes;
-    private final Function<List<ClientKey>, List<ClientEntry>> peerReader;
     private @Nullable ClientKey lastKey;
 
-    /** {@code peerReader} returns the entries of the other gateways that answer. */
-    ClientPruner(ClientStore store, long maxEntryBytes, Function<List<ClientKey>, List<ClientEntry>> peerReader) {
+    ClientPruner(ClientStore store, long maxEntryBytes) {
         this.store = store;
         this.maxEntryBytes = maxEntryBytes;
-        this.peerReader = peerReader;
     }
 
-    /** Continues the scan of the previous call. */
-    void pruneEntries(long nowMillis) {
+    /** Continues the scan of the previous call. {@code peerReader} returns the entries of the other gateways that answer. */
+    void pruneEntries(Function<List<ClientKey>, List<ClientEntry>> peerReader, long nowMillis) {
         int batchCount = 1;
-        while (pruneBatch(nowMillis) >= MIN_DELETED_COUNT && lastKey != null && batchCount < MAX_BATCH_COUNT) {
+        while (pruneBatch(peerReader, nowMillis) >= MIN_DELETED_COUNT
+                && lastKey != null
+                && batchCount < MAX_BATCH_COUNT) {
             batchCount++;
         }
         evictStalestEntries();
@@ -49,7 +48,7 @@ final class ClientPruner {
         return entry.isOffline() && nowMillis - entry.contactAtMillis() > RETENTION.toMillis();
     }
 
-    private int pruneBatch(long nowMillis) {
+    private int pruneBatch(Function<List<ClientKey>, List<ClientEntry>> peerReader, long nowMillis) {
         List<ClientEntry> entries = store.readEntriesAfter(lastKey, BATCH_SIZE);
         lastKey =
                 entries.size() < BATCH_SIZE ? null : entries.get(BATCH_SIZE - 1).key();

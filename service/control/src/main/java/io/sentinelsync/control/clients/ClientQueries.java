@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -139,10 +140,11 @@ public final class ClientQueries {
                 .toList();
     }
 
-    List<ClientEntry> readPeerEntries(List<ClientKey> keys) {
+    /** Returns a function that reads the entries of the other gateways. It waits for an unresponsive one only once. */
+    Function<List<ClientKey>, List<ClientEntry>> createPeerReader() {
         var gateways = new Gateways();
         gateways.remaining.removeIf(node -> node.id().equals(cluster.nodeId()));
-        return gateways.callAll(ClientMethods.READ_ENTRIES, List.copyOf(keys)).values().stream()
+        return keys -> gateways.callAll(ClientMethods.READ_ENTRIES, List.copyOf(keys)).values().stream()
                 .flatMap(List::stream)
                 .toList();
     }

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataRoute;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -45,6 +46,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,16 +77,20 @@ public final class StatusCollector {
         this.sourceRetention = sourceRetention;
     }
 
-    /** Collects again if this process was paused meanwhile, because the first status then blames the other nodes. */
     public ClusterStatus collectStatus(@Nullable NodeId sentinelWriter) {
-        boolean wasRecovering = cluster.liveness().getRecoveryNanos() > 0;
-        ClusterStatus status = readStatus(sentinelWriter);
-        long recoveryNanos = cluster.liveness().getRecoveryNanos();
-        if (status.conditions().isEmpty() || (!wasRecovering && recoveryNanos == 0)) {
-            return status;
+        return readAfterPause(cluster.liveness(), () -> readStatus(sentinelWriter));
+    }
+
+    /** Reads once more if this process was paused during or just before the read, whose result then blames the other nodes. */
+    static <T> T readAfterPause(Liveness liveness, Supplier<T> reader) {
+        boolean wasRecovering = liveness.getRecoveryNanos() > 0;
+        T result = reader.get();
+        long recoveryNanos = liveness.getRecoveryNanos();
+        if (!wasRecovering && recoveryNanos == 0) {
+            return result;
         }
         Uninterruptibles.sleepUninterruptibly(recoveryNanos, TimeUnit.NANOSECONDS);
-        return readStatus(sentinelWriter);
+        return reader.get();
     }
 
     private ClusterStatus readStatus(@Nullable NodeId sentinelWriter) {

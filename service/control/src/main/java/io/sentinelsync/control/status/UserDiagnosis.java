@@ -85,17 +85,17 @@ final class UserDiagnosis {
                                                 && closed.time().isAfter(refusal.time()))
                                         .isEmpty()))
                 .ifPresent(refusal -> findings.add(describeRefusal(refusal)));
-        List<Condition> conditions = selectConditions(
-                status,
-                connections.isEmpty()
-                        ? lastClosed.map(ClosedConnection::connection).stream().toList()
-                        : connections);
+        Set<String> ruleSets = (connections.isEmpty()
+                        ? Stream.concat(
+                                lastClosed.map(closed -> closed.connection().ruleSet()).stream(),
+                                clients.stream().limit(1).map(ListedClient::ruleSet))
+                        : connections.stream().map(Connection::ruleSet))
+                .collect(Collectors.toSet());
+        List<Condition> conditions = selectConditions(status, ruleSets);
         conditions.stream()
                 .filter(condition -> isCause(condition, !connections.isEmpty()))
-                .forEach(condition -> findings.add(
-                        connections.isEmpty() && lastClosed.isEmpty()
-                                ? qualifyByRuleSet(condition, status)
-                                : condition.message()));
+                .forEach(condition ->
+                        findings.add(ruleSets.isEmpty() ? qualifyByRuleSet(condition, status) : condition.message()));
         if (connections.isEmpty()) {
             findings.add("The user has no connection to a reachable node."
                     + lastClosed
@@ -145,9 +145,8 @@ final class UserDiagnosis {
                         refusal.message());
     }
 
-    /** Returns the conditions except those of streams that serve none of the rule sets of {@code connections}, if any. */
-    private static List<Condition> selectConditions(ClusterStatus status, List<Connection> connections) {
-        Set<String> ruleSets = connections.stream().map(Connection::ruleSet).collect(Collectors.toSet());
+    /** Returns the conditions except those of streams that serve none of {@code ruleSets}, if there are any. */
+    private static List<Condition> selectConditions(ClusterStatus status, Set<String> ruleSets) {
         Set<StreamId> streams = status.streams().stream()
                 .filter(stream -> stream.percent() > 0 && (ruleSets.isEmpty() || ruleSets.contains(stream.ruleSet())))
                 .map(stream -> stream.status().id())

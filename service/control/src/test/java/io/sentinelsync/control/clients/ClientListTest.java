@@ -78,7 +78,7 @@ class ClientListTest {
         }
 
         void pruneEntries(long maxEntryBytes) {
-            new ClientPruner(store, maxEntryBytes, queries::readPeerEntries).pruneEntries(nowMillis);
+            new ClientPruner(store, maxEntryBytes).pruneEntries(queries.createPeerReader(), nowMillis);
         }
 
         int countEntries() {

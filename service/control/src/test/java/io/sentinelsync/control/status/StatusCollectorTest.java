@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.Liveness;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
@@ -14,11 +15,33 @@ import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusCollectorTest {
+    @ParameterizedTest
+    @CsvSource({"0, 0, 1", "1000, 0, 2", "0, 1000, 2", "1000, 1000, 2"})
+    void readsOnceMoreAfterPauseOfThisProcess(
+            long recoveryNanosBefore, long recoveryNanosAfter, int expectedReadCount) {
+        var readCount = new AtomicInteger();
+        var liveness = new Liveness() {
+            @Override
+            public boolean isAlive(NodeId nodeId) {
+                return true;
+            }
+
+            @Override
+            public long getRecoveryNanos() {
+                return readCount.get() == 0 ? recoveryNanosBefore : recoveryNanosAfter;
+            }
+        };
+
+        assertThat(StatusCollector.readAfterPause(liveness, readCount::incrementAndGet))
+                .isEqualTo(expectedReadCount);
+    }
+
     @ParameterizedTest
     @CsvSource({"DIRECT, true", "RELAYED, true", "UNKNOWN, false"})
     void readsMetadataWithUnreachableMajorityOfPlacementWhileLeaderAnswers(

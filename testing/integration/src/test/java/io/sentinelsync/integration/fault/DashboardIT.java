@@ -15,10 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.Document;
@@ -269,33 +265,18 @@ class DashboardIT extends DashboardFixture {
     }
 
     @Test
-    void dropsPreviousUserDuringFreezeAndReportsQuorumAfterIt() throws Exception {
+    void dropsResultOfPreviousUserWhileItsNodeIsFrozen() throws IOException {
         checkInspection(USER_ID, "current");
         NodeId nodeId = listNodes().get(DASHBOARD_NODE);
-        var admin = createAdminClient(DASHBOARD_NODE);
-        var isPolling = new AtomicBoolean(true);
-        Set<String> codes = ConcurrentHashMap.newKeySet();
-        var poller = CompletableFuture.runAsync(() -> {
-            while (isPolling.get()) {
-                codes.addAll(admin.sendRequest("GET", "/admin/status", null)
-                        .path("conditions")
-                        .findValuesAsText("code"));
-            }
-        });
-
         cluster.pauseNode(nodeId);
         try {
             page.callMethod("fill", "#user-id", "ben");
             page.callMethod("press", "#user-id", "Enter");
             assertThat(page.readText("#user")).isEqualTo("Inspecting ben…");
-            page.waitForText("#stale", "does not answer");
         } finally {
             cluster.resumeNode(nodeId);
-            isPolling.set(false);
         }
-
-        poller.get();
-        assertThat(codes).doesNotContain("NO_QUORUM");
+        page.waitForText("#user", "Diagnosis for ben");
     }
 
     @Test
