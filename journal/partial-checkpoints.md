@@ -54,3 +54,19 @@ urgent rows each. The figures are the longest delay from the insert to the row i
 
 `tune.sndbuf.client` was not shipped, because it also limits the data in flight, and so every client's bandwidth. HTTP has no acknowledgement from the client, so the gateway
 cannot see a proxy's buffers. Pacing by the rate of TCP acknowledgements was considered and not built: it learns the link's rate only after those buffers have filled.
+
+Each of the gateway's two limits by itself, on the direct path:
+
+| Without | Longest delay |
+|---|---|
+| Nothing | 0.38 s |
+| `TCP_NOTSENT_LOWAT` of 32 KiB | 2.4 s over HTTP |
+| Lines of 32 KiB instead of 384 KiB | 0.81 s over HTTP, 0.92 s over WebSocket. Behind a proxy, the ten lines that an SDK allows in flight would take about 7 s (computed) |
+
+The small lines cost 10% more bytes over HTTP (9.98 against 9.07 MB), and a first download over loopback takes 2.0 to 2.3 s instead of 1.1 to 1.4 s. Sizing lines by
+each client's bandwidth was not built, because clients could then not share cached pages.
+
+## Checks
+
+The benchmark ran shortened versions of two workloads with two stream shards and `--partial-checkpoints`, on an overloaded machine, so their timings were invalid.
+`migration-under-faults` had 800 tablets and 150 partial checkpoints, and ended before the re-snapshot that it expects. `random-faults` had 50 tablets and 180. Neither had a violation.
