@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StagedScanner {
     /** A merge ends at a multiple of this size, and blocks the stream's events meanwhile. */
-    private static final long MERGE_BYTES = 32 << 10;
+    private static final long MERGE_BYTES = 16 << 10;
 
     /** Only an operator can remove these causes. */
     private static final Set<ErrorCode> FATAL_CODES =

@@ -8,8 +8,9 @@ import io.sentinelsync.sentinel.SentinelId;
  * every other scan, and keeps both the log's queue and the operation IDs short enough that no confirmation waits for it.
  */
 final class UnservedWork {
-    /** An answer's entry commits after all earlier ones, so this bounds what it waits for. */
-    private static final long MAX_QUEUED_BYTES = 512 << 10;
+    /** An answer's entry commits after all earlier ones, so the work pauses after this many bytes until they have committed.
+     * The source's writes do not count, because they could keep it paused without end. journal/staged-rules.md has the measurements. */
+    private static final long BATCH_BYTES = 128 << 10;
 
     /** A sentinel event is no checkpoint if the operations before it have used up its IDs, so half of them are left to writes. */
     private static final long MAX_OP_ID_COUNT = CheckpointIds.fromCounter(1) / 2;
@@ -20,6 +21,7 @@ final class UnservedWork {
     private final Sequencer sequencer;
     private final LogWriter log;
     private final EntryAppender entries;
+    private long batchBytes;
 
     UnservedWork(SnapshotScanner scanner, Sequencer sequencer, LogWriter log, EntryAppender entries) {
         this.scanner = scanner;
@@ -35,8 +37,9 @@ final class UnservedWork {
         if (mayScan() && staged.canStartRead(nowNanos)) {
             staged.getChunks().startReads(sentinel, limits, ChunkRequest.Priority.BACKGROUND, false);
         } else if (scanner.isIdle() && sweeper.isPending() && hasCapacity()) {
+            long previousBytes = countQueuedBytes();
             sweeper.sweepPage(scanner.getMonitor(), limits);
-            entries.appendIfFull(nowNanos);
+            addToBatch(countQueuedBytes() - previousBytes, nowNanos);
         }
     }
 
@@ -46,11 +49,14 @@ final class UnservedWork {
             // Another scan can change the records with which the chunks were compared.
             staged.getChunks().discardScans();
         } else if (!isPaused) {
-            boolean hasMerged = true;
-            while (hasMerged
-                    && hasCapacity()
-                    && scanner.getMonitor().getReplacedCollections().isEmpty()) {
-                hasMerged = staged.mergePage(limits, () -> entries.appendIfFull(nowNanos));
+            while (hasCapacity()) {
+                long previousBytes = countQueuedBytes();
+                // No entry may record a chunk's progress before the rescan that its differences cause.
+                if (!staged.mergePage(limits, () -> entries.appendIfFull(nowNanos))
+                        || !scanner.getMonitor().getReplacedCollections().isEmpty()) {
+                    break;
+                }
+                addToBatch(countQueuedBytes() - previousBytes, nowNanos);
             }
             staged.getChunks().startComparisons(limits);
         }
@@ -72,12 +78,26 @@ final class UnservedWork {
                         || (staged.getChunks().findMergeableScan() != null && !hasOperationIds()));
     }
 
+    private void addToBatch(long byteCount, long nowNanos) {
+        batchBytes += byteCount;
+        if (batchBytes >= BATCH_BYTES) {
+            log.addCommitAction(() -> batchBytes = 0);
+            entries.appendEntry(nowNanos);
+        } else {
+            entries.appendIfFull(nowNanos);
+        }
+    }
+
+    private long countQueuedBytes() {
+        return log.getUncommittedBytes() + sequencer.getPendingBytes();
+    }
+
     private boolean mayScan() {
         return scanner.isIdle() && !sweeper.isPending();
     }
 
     private boolean hasCapacity() {
-        return hasOperationIds() && entries.hasCapacityForChunks() && log.getUncommittedBytes() <= MAX_QUEUED_BYTES;
+        return hasOperationIds() && entries.hasCapacityForChunks() && batchBytes < BATCH_BYTES;
     }
 
     private boolean hasOperationIds() {
