@@ -33,6 +33,8 @@ enum Defect {
     WORKER_REUSES_EARLIER_READ,
     WORKER_KEEPS_FIRST_RULES,
     RULES_CHANGE_HAS_NO_SCOPE,
+    /** The scan for staged rules is complete without a read. */
+    STAGED_SCAN_HAS_NO_RANGES,
     RULES_CHANGE_KEEPS_BUCKET_NAMES,
     SPOOL_OMITS_EVENT,
     SPOOL_KEEPS_FIRST_RULES,

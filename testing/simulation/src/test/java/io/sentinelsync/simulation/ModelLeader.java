@@ -266,6 +266,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                     poll.collections(),
                     poll.ranges().stream()
                             .filter(range -> needsRanges.test(range.collection()))
+                            .filter(range -> simulation.defect != Defect.STAGED_SCAN_HAS_NO_RANGES)
                             .toList(),
                     poll.hasSilentChanges(),
                     poll.postImageTimeout());

@@ -42,6 +42,7 @@ class RandomSimulationTest {
             .put(Defect.WORKER_KEEPS_FIRST_RULES, "P[12]: .*")
             .put(Defect.RULES_CHANGE_KEEPS_BUCKET_NAMES, "I11: .*")
             .put(Defect.RULES_CHANGE_HAS_NO_SCOPE, "P2: .*")
+            .put(Defect.STAGED_SCAN_HAS_NO_RANGES, "P2: .*")
             .put(Defect.SPOOL_KEEPS_FIRST_RULES, "P[12]: .*")
             .put(Defect.SPOOL_OMITS_EVENT, "P[12]: .*")
             .put(Defect.SPOOL_CLAIMS_WIDER_COVERAGE, "P[12]: .*")
@@ -227,6 +228,9 @@ class RandomSimulationTest {
 
         if (defect.needsClients()) {
             return RandomScenario::withClients;
+        }
+        if (defect == Defect.STAGED_SCAN_HAS_NO_RANGES) {
+            return RandomScenario::withStagedRules;
         }
         if (defect.needsRulesChanges()) {
             return RandomScenario::withRulesChanges;

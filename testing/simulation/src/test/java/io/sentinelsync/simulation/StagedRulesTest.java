@@ -29,6 +29,7 @@ class StagedRulesTest {
     private static final int DOCUMENT_COUNT = 60;
     private static final int FIRST_OWNER = 1;
     private static final int SECOND_OWNER = 2;
+    private static final int THIRD_OWNER = 4;
     private static final int BOTH_OWNERS = FIRST_OWNER | SECOND_OWNER;
     private static final String SERVED_BUCKET = "owner0";
     private static final CollectionFilter SERVED = CollectionFilter.of(List.of(ORDERS, PARTS), List.of());
@@ -208,6 +209,7 @@ class StagedRulesTest {
     void publishesNoRowsOfAStagedCollectionThatWasTruncatedBeforeTheSwitch() {
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
         simulation.truncateCollection(LOGS);
+        source.putDocument(LOGS, DOCUMENT_COUNT, SECOND_OWNER, false);
         assertRequestIsAnswered();
 
         stream.switchToStagedRules();
@@ -215,6 +217,23 @@ class StagedRulesTest {
                 == stream.getLatestRules().revision());
 
         assertThat(stream.checker.hasConverged()).isTrue();
+    }
+
+    @Test
+    void findsATruncationAfterTheSweepHasRemovedAllRowsOfTheReferenceKey() {
+        source.putDocument(ORDERS, DOCUMENT_COUNT, THIRD_OWNER, false);
+        stageCompletely(SERVED, Map.of(ORDERS, THIRD_OWNER, PARTS, FIRST_OWNER), 0);
+        switchAndConverge();
+        source.beforeProbe = StagedRulesTest::failRead;
+
+        simulation.truncateCollection(ORDERS);
+        source.putDocument(ORDERS, DOCUMENT_COUNT + 1, THIRD_OWNER, false);
+        loop.runFor(Duration.ofSeconds(1));
+        stream.getLeader().crashLeader();
+        stream.electLeader();
+        assertRequestIsAnswered();
+
+        assertThat(stream.getProgress().resnapshotCount()).isEqualTo(1);
     }
 
     @Test

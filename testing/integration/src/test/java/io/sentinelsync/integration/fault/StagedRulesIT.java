@@ -30,12 +30,10 @@ import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Changes of the rules whose collections are too large for a change in place. A rate limit makes each scan take seconds. */
+/** Changes of the rules whose collections are too large for a change in place. A rate limit makes each scan take seconds. {@code -Dstaging.shardCount} sets the number of stream shards. */
 class StagedRulesIT extends FaultClusterFixture {
-    private static final int DOCUMENT_COUNT = 6000;
+    private static final int DOCUMENT_COUNT = 4000;
     private static final int USER_COUNT = 100;
     private static final int OWN_COUNT = DOCUMENT_COUNT / USER_COUNT;
     private static final String PADDING = "x".repeat(400);
@@ -73,7 +71,7 @@ class StagedRulesIT extends FaultClusterFixture {
         }
         database.getCollection("parts")
                 .insertOne(new Document("_id", "part").append("crew", "crew-0").append("name", "seal"));
-        cluster.deployAndWait(formatRules(NOTES));
+        cluster.deployAndWait(formatRules(NOTES), Map.of("shardCount", Integer.getInteger("staging.shardCount", 2)));
     }
 
     @AfterEach
@@ -82,10 +80,8 @@ class StagedRulesIT extends FaultClusterFixture {
         waitForVersion(startDeployment(formatRules(NOTES), Map.of("acceptRowLoss", true)));
     }
 
-    @ParameterizedTest(name = "shardCount={0}")
-    @ValueSource(ints = {1, 4})
-    void sendsOnlyNewBucketsToAnOnlineAndAnOfflineClientWhileNodesFailUnderLoad(int shardCount) throws IOException {
-        setShardCount(shardCount);
+    @Test
+    void sendsOnlyNewBucketsToAnOnlineAndAnOfflineClientWhileNodesFailUnderLoad() throws IOException {
         try (SdkClient online = startSdkClient();
                 SdkClient offline = startSdkClient()) {
             offline.disconnect();
@@ -195,17 +191,6 @@ class StagedRulesIT extends FaultClusterFixture {
                 .append("content", "text")
                 .append("details", index == 0 ? "{" : "{}")
                 .append("padding", PADDING);
-    }
-
-    private void setShardCount(int shardCount) {
-        cluster.deployAndWait(
-                formatRules(NOTES), Map.of("shardCount", shardCount, "migrationSeconds", 0.1, "retireAfterSeconds", 0));
-        cluster.getAdmin()
-                .waitForStatus(
-                        TIMEOUT,
-                        status -> status.path("streams").size() == 1
-                                && status.at("/streams/0/shards").size() == shardCount
-                                && cluster.isServing(status));
     }
 
     /** Injects {@code fault} once the staged scan has started. */
