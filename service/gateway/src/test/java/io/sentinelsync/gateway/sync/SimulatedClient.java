@@ -204,9 +204,11 @@ final class SimulatedClient {
                 partialCheckpointId = partial.checkpointId();
                 checkPartialCheckpoint();
             }
-            if (simulation.hasEnabledPartialCheckpoints
-                    && !client.getStoredBucketNames().isEmpty()) {
+            if (!client.getStoredBucketNames().isEmpty()) {
                 hadRulesMarker = client.getStoredBucketNames().stream().anyMatch(name -> name.contains("#~rules-"));
+                assertThat(hadRulesMarker && !simulation.hasEnabledPartialCheckpoints)
+                        .as("a rules marker in a rule set without partial checkpoints")
+                        .isFalse();
             }
             if (unreadLines.size() == MAX_UNREAD_LINES - 1) {
                 session.resumeOutput();

@@ -82,8 +82,12 @@ record LineParser(Fleet fleet, BucketPositions store) {
         }
     }
 
+    private boolean allowsPartialCheckpoints() {
+        return fleet.getViews().stream().anyMatch(view -> view.getSpec().hasPartialCheckpoints());
+    }
+
     private void parsePartialCheckpoint(JsonParser parser) throws IOException, ViolationException {
-        if (fleet.getViews().stream().noneMatch(view -> view.getSpec().hasPartialCheckpoints())) {
+        if (!allowsPartialCheckpoints()) {
             throw new ViolationException(
                     Invariant.WHOLE_CHECKPOINTS,
                     "The server completed part of checkpointId=%d.".formatted(store.getCheckpointId()));
@@ -119,6 +123,14 @@ record LineParser(Fleet fleet, BucketPositions store) {
                     }
                 }
                 default -> parser.skipChildren();
+            }
+        }
+        for (String name : announcements.keySet()) {
+            if (name.contains("#~rules-") && !allowsPartialCheckpoints()) {
+                throw new ViolationException(
+                        Invariant.SLICE_ISOLATION,
+                        "checkpointId=%d lists the marker %s, but no rule set has partial checkpoints."
+                                .formatted(lastOpId, name));
             }
         }
         store.startCheckpoint(lastOpId, writeCheckpoint, announcements, removedNames);

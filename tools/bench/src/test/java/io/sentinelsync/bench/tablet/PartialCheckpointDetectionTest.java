@@ -43,6 +43,25 @@ class PartialCheckpointDetectionTest {
     }
 
     @Test
+    void detectsRulesMarkerOfRuleSetWithoutPartialCheckpoints() {
+        announceRulesMarker();
+        assertThat(tablet.violations).isEmpty();
+
+        tablet = new CheckedTablet();
+        tablet.sendCheckpoint();
+        announceRulesMarker();
+
+        assertThat(tablet.violations).containsExactly(Invariant.SLICE_ISOLATION);
+    }
+
+    private void announceRulesMarker() {
+        Map<String, Object> marker = Map.of("bucket", "000000000001#~rules-1", "checksum", 0);
+        tablet.sendLine(
+                "checkpoint_diff",
+                Map.of("last_op_id", "100", "updated_buckets", List.of(marker), "removed_buckets", List.of()));
+    }
+
+    @Test
     void detectsPriorityThatOverwritesUnconfirmedEdits() {
         sendPartialCheckpoint(List.of(), 0);
 
