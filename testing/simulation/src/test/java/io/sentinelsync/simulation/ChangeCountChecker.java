@@ -29,6 +29,10 @@ final class ChangeCountChecker {
                     && change.findPossiblyDeletedKey() == null
                     && collections.matchesCollection(change.collection())) {
                 writeCount++;
+            } else if (commit.dataEvent instanceof ChangeEvent.Discontinuity event
+                    && event.collections().stream().anyMatch(collections::matchesCollection)) {
+                // The stream has kept streaming, so only its staged rules read these collections.
+                writeCount++;
             }
         }
         long appliedCount = countChangesAtSentinel(next) - countChangesAtSentinel(previous);

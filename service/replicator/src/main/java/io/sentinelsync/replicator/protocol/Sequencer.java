@@ -347,6 +347,11 @@ final class Sequencer {
         unansweredRequests.clear();
     }
 
+    /** Counts an event that has no operation and starts no snapshot. */
+    void countChange() {
+        changeCount++;
+    }
+
     void countResnapshot() {
         resnapshotCount++;
     }

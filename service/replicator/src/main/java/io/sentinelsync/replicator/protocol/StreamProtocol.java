@@ -471,6 +471,7 @@ public final class StreamProtocol {
             case APPLY -> {
                 if (event.collections().stream().anyMatch(layout::isStagedOnly)
                         && event.collections().stream().noneMatch(layout::servesCollection)) {
+                    sequencer.countChange();
                     staged.observeReplacement(event.collections());
                 } else {
                     snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
