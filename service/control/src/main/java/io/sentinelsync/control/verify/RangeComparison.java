@@ -13,6 +13,7 @@ import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
+import io.sentinelsync.replicator.protocol.OutdatedRejections;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Compares a key range of the source with a stream. Storage is ordered by bucket, so the stream's rows come from its document
@@ -131,11 +133,17 @@ final class RangeComparison {
         }
         DocumentKey pagesEnd =
                 pages.stream().map(IndexPage::end).min(naturalOrder()).orElseThrow();
-        var compared =
-                new KeyRange(range.start(), addExpectedRows(matcher, new KeyRange(range.start(), pagesEnd), chunk));
+        // The stream reads these documents again by itself.
+        Set<DocumentKey> skippedKeys = pages.stream()
+                .flatMap(page -> page.documents().stream())
+                .filter(document -> OutdatedRejections.isOutdated(document.indexRecord()))
+                .map(IndexPage.IndexedDocument::key)
+                .collect(Collectors.toSet());
+        var compared = new KeyRange(
+                range.start(), addExpectedRows(matcher, new KeyRange(range.start(), pagesEnd), chunk, skippedKeys));
         pages.stream()
                 .flatMap(page -> page.documents().stream())
-                .filter(document -> compared.containsKey(document.key()))
+                .filter(document -> compared.containsKey(document.key()) && !skippedKeys.contains(document.key()))
                 .forEach(document -> Maps.filterKeys(
                                 IndexRecords.decodeRows(document.indexRecord()), row -> rules.fillsBucket(row.bucket()))
                         .forEach((row, hash) -> matcher.addStoredRow(row.bucket(), row.rowKey(), hash)));
@@ -143,11 +151,11 @@ final class RangeComparison {
     }
 
     /** Returns the end of {@code range}, or the first key that exceeds the limit of rows. */
-    private DocumentKey addExpectedRows(RowMatcher matcher, KeyRange range, Chunk chunk) {
+    private DocumentKey addExpectedRows(RowMatcher matcher, KeyRange range, Chunk chunk, Set<DocumentKey> skippedKeys) {
         DocumentEvaluator evaluator = SourceComparison.createEvaluator(rules);
         int rowCount = 0;
         for (Chunk.ScannedDocument scanned : chunk.documents()) {
-            if (!range.containsKey(scanned.key())) {
+            if (!range.containsKey(scanned.key()) || skippedKeys.contains(scanned.key())) {
                 continue;
             }
             if (rowCount >= MAX_EXPECTED_ROW_COUNT) {

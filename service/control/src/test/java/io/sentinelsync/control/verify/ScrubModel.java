@@ -121,6 +121,12 @@ final class ScrubModel implements Scrubber.StreamAccess {
         shards.values().forEach(shard -> shard.applyEvents(Integer.MAX_VALUE));
     }
 
+    /** Replaces the index records of a document with a rejection for {@code cause}. */
+    void rejectDocument(String collection, int id, String cause) {
+        Bytes indexKey = IndexKeys.encodeDocumentKey(collection, DocumentKey.fromBsonValue(new BsonInt32(id)));
+        shards.values().forEach(shard -> shard.records.put(indexKey, IndexRecords.encodeRejection(cause)));
+    }
+
     void saveOutdatedState() {
         outdatedSource = new SourceState(new TreeMap<>(documents), counter);
         shards.values()

@@ -86,6 +86,18 @@ class ScrubberTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"'Field name: a string is not valid UTF-8.',0", "The row is too large.,2"})
+    void ignoresOnlyRejectionsThatStreamsRepairAfterUpgrade(String cause, int rescanCount) throws InterruptedException {
+        startScrubber(new Random(0), 10);
+        model.publishCheckpoint();
+        model.rejectDocument("parts", 4, cause);
+
+        runPass();
+
+        assertThat(model.rescans).hasSize(rescanCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"-1,user-0", "0,", "4,other", "5,", "9,", "10,user-0"})
     void findsOmittedInsertMoveOrDeleteAtEitherEndOfChunk(int id, String owner) throws InterruptedException {
         startScrubber(new Random(0), 10);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The scan logs such a document's rows while the stream keeps publishing. That is safe because a merged difference equals
  * the source at the stream's position, and because the index held no content of the document from which it could differ.
  */
-final class OutdatedRejections {
+public final class OutdatedRejections {
     private static final String CAUSE = ": a string is not valid UTF-8.";
 
     private final IndexReader appliedIndex;
@@ -35,7 +35,7 @@ final class OutdatedRejections {
         this.appliedIndex = appliedIndex;
     }
 
-    static boolean isOutdated(@Nullable Bytes record) {
+    public static boolean isOutdated(@Nullable Bytes record) {
         return record != null
                 && IndexRecords.isRejection(record)
                 && IndexRecords.decodeRejection(record).contains(CAUSE);
