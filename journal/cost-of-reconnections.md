@@ -152,3 +152,26 @@ Wrong guess: that each reconnection was a full handshake. HAProxy already resume
 
 - Subscribing to the buckets that a client reports while its lookups load, which would save one of two waits of up to 120 ms for storage.
 - A cheaper reconnection. No single part exceeds a sixth of it.
+
+### The fixed budget, measured
+
+With a destroyed node in a shortened `failover.yaml`, alternately on one machine, all clients' p99 was 1,425, 1,229 and 2,589 ms with the budget, and 2,310, 1,622 and 2,589 without. The others' was 183, 389 and 2,294 against 799, 705 and 2,359.
+The third pair had a contended host.
+
+## At the full peak
+
+A reconnection costs the cluster 1.2 to 1.7 ms, so the budget of 500 a second for each core was most of every core. Each process on a machine also claimed all of its cores.
+
+`ConnectBudget` now starts at 10 a second for each core, grows by a quarter at each punctual tick, and halves at a tick that is over 3 ms late. The queue drains within 15 s in any case, instead of by a fiftieth at each tick.
+The machine's CPU load was rejected as a signal, because it ignores pinning and quotas on some JDKs; that was not measured. The threshold and the rates were not tuned.
+
+One run of the peak on twelve machines switched between both rules, and killed a machine every 40 s. It had no load balancer. The figures are of seven of the eight generators, because one result was not copied; none reported a violation.
+
+| Clients on a data-centre link, in the 15 s after a kill; ms | Adaptive | Fixed |
+|---|---|---|
+| The other machines' p99 | 913; 623; 823 | 872; 2,048; 1,851 |
+| Their p50 | 77; 114; 219 | 115; 132; 159 |
+| The killed machine's p50, of 10 to 37 confirmations | 1,327; 1,253; 1,655 | 2,179; 1,737; 2,687 |
+
+The machines differed in what they led, and each adaptive kill preceded its fixed one, which had more clients to move. **The target of 200 ms is missed.**
+The price is that a client without an edit can wait up to 15 s for its first checkpoint on a busy machine. At the end of the first kill's queue, one gateway had taken 4 s.

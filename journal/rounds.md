@@ -67,8 +67,25 @@ On a quiet machine, with `peak.yaml --scale-down` and two builds that differed o
 Four of those runs had a profiler attached. An earlier series against the previous commit showed no gain: medians of 30.2, 30.2 and 24.7 ms against 27.0, 32.6 and 24.8, on a contended host, and 0.3 to 0.8 cores more.
 The reports are 600 messages a second there, a ninth of all. Their cost was not measured alone. The wait of 50 ms is about the p99 of a whole round on a busy machine, and is not tuned.
 
-**What remains.** The listing takes 3 ms, and the key query 6.5 to 9 ms for seven collections, probably because the simulator reads a union's collections one after another. That is the largest stage of a confirmation.
-Parallel queries would shorten it on the simulator and multiply the commands on a real engine, whose cost for a union nobody has measured, so they were not built.
+**What remained.** The listing took 3 ms, and the key query 6.5 to 9 ms for seven collections, because the simulator reads a union's collections one after another. Parallel queries multiply the commands, so they were at first not built.
+
+## At the full peak
+
+That was a wrong guess. [On a network](where-the-time-goes.md) the union took 57 ms, and a confirmation 243 / 647 ms. Letting the simulator fetch a union in parallel might be closer to the engine, but would make the benchmark easier.
+
+**Parallel queries.** A round divides its collections among up to eight commands. The peak's six collections then cost the source up to six point reads for each round instead of one union. A stream's own check keeps the union.
+
+**A deadline that waits for a probe.** When the whole source stalled for over 100 ms, every read became overdue, and each request then needed a further round or a check. `RoundDeadline` now reads the sentinel after 50 ms,
+and gives up 50 ms after that read has returned. A locked collection still delays a bump by about 100 ms.
+
+Two builds that differed only in both changes ran alternately on a quiet machine. The steady runs show the first change, because no read is overdue in them. In the others, which had 4% of the peak, the simulator was stopped for 150 ms every 2 s. No run had a violation.
+
+| | p50, ms | p99, ms | Stage `round`, mean | Cores | With stalls: own share p99; whole p99 |
+|---|---|---|---|---|---|
+| Before | 21.8; 22.4; 23.0 | 41; 42; 45 | 9.0; 9.4; 9.6 | 3.6; 3.7; 3.9 | 68, 66, 67; 229, 233, 213 |
+| After | 18.2; 17.5; 17.8 | 37; 36; 33 | 5.6; 5.5; 5.6 | 3.7; 3.6; 3.6 | 36, 23, 20; 178, 49, 54 |
+
+A run with stalls had only 199 samples, so its whole p99 depends on whether two requests began just before a stall. The stage `check` had 19 to 25% of that tail before, and 0 to 4% afterwards.
 
 ## Tests
 
