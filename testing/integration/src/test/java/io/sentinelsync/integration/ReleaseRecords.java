@@ -1,6 +1,7 @@
 package io.sentinelsync.integration;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Sets;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
@@ -96,8 +97,9 @@ final class ReleaseRecords implements AutoCloseable {
     /** Returns the JSON of an instance in which no field is null and no collection is empty. */
     String encodeSample(Class<?> type) throws ReflectiveOperationException {
         Object mapper = getMapper();
-        return (String)
-                mapper.getClass().getMethod("writeValueAsString", Object.class).invoke(mapper, createSample(type));
+        return (String) mapper.getClass()
+                .getMethod("writeValueAsString", Object.class)
+                .invoke(mapper, createSample(type, Set.of()));
     }
 
     /** Decodes {@code json}, and returns the paths of the fields that are null although they are not {@code @Nullable}. */
@@ -135,21 +137,27 @@ final class ReleaseRecords implements AutoCloseable {
                 Object field = accessor.invoke(value);
                 if (field != null) {
                     collectMissingFields(field, path + "." + component.getName(), paths);
-                } else if (Arrays.stream(component.getAnnotatedType().getAnnotations())
-                        .noneMatch(annotation ->
-                                annotation.annotationType().getSimpleName().equals("Nullable"))) {
+                } else if (!isNullable(component)) {
                     paths.add(path + "." + component.getName());
                 }
             }
         }
     }
 
-    private static Object createSample(Type type) throws ReflectiveOperationException {
+    private static boolean isNullable(RecordComponent component) {
+        return Arrays.stream(component.getAnnotatedType().getAnnotations())
+                .anyMatch(annotation ->
+                        annotation.annotationType().getSimpleName().equals("Nullable"));
+    }
+
+    /** Leaves a nullable field null if its type is among {@code enclosingRecords}, which ends a recursion. */
+    private static Object createSample(Type type, Set<Class<?>> enclosingRecords) throws ReflectiveOperationException {
         if (type instanceof ParameterizedType generic) {
-            Object first = createSample(generic.getActualTypeArguments()[0]);
+            Object first = createSample(generic.getActualTypeArguments()[0], enclosingRecords);
             Class<?> container = (Class<?>) generic.getRawType();
             if (Map.class.isAssignableFrom(container)) {
-                Map<Object, Object> map = Map.of(first, createSample(generic.getActualTypeArguments()[1]));
+                Map<Object, Object> map =
+                        Map.of(first, createSample(generic.getActualTypeArguments()[1], enclosingRecords));
                 return container == Map.class ? map : new TreeMap<>(map);
             }
             return container == Set.class ? Set.of(first) : List.of(first);
@@ -163,7 +171,7 @@ final class ReleaseRecords implements AutoCloseable {
         }
         if (rawType.isArray()) {
             Object array = Array.newInstance(rawType.getComponentType(), 1);
-            Array.set(array, 0, createSample(rawType.getComponentType()));
+            Array.set(array, 0, createSample(rawType.getComponentType(), enclosingRecords));
             return array;
         }
         if (rawType.getSimpleName().equals("JsonNode")) {
@@ -178,9 +186,13 @@ final class ReleaseRecords implements AutoCloseable {
         RecordComponent[] components = rawType.getRecordComponents();
         Object[] arguments = new Object[components.length];
         for (int index = 0; index < components.length; index++) {
-            arguments[index] = components[index].getName().equals("requiredClaim")
-                    ? "name=value"
-                    : createSample(components[index].getGenericType());
+            RecordComponent component = components[index];
+            if (component.getName().equals("requiredClaim")) {
+                arguments[index] = "name=value";
+            } else if (!isNullable(component) || !enclosingRecords.contains(component.getType())) {
+                arguments[index] =
+                        createSample(component.getGenericType(), Sets.union(enclosingRecords, Set.of(rawType)));
+            }
         }
         Constructor<?> constructor = rawType.getDeclaredConstructor(
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
