@@ -31,6 +31,8 @@ because otherwise every client that syncs and disconnects at once would be liste
   A client that resets its connection before its kernel has acknowledged the checkpoint still counts as never synced: 1 of 50,000 that reset at once.
 - Wrong first design: limiting `syncedAt` to a stalled stream's time when the entry is written. A client that stays behind after the stall would then have lost the stall from its age.
   The tracker applies the limit when it samples.
+- A model tester found two ways in which a client looked too fresh. A download repeats its checkpoint when it replaces a resume marker, which reset the checkpoint's time (`AnnouncementTimerTest`).
+  And a gateway that restarted during a re-snapshot took the stream's lag, which a scan leaves near 0; it now dates the last checkpoint by the `HeadTimeline` (`LaggingStreamsTest`).
 
 ## Measurements
 

@@ -6,8 +6,8 @@ import { createTable, defineNameColumn, defineProseColumn, formatDuration, forma
 
 /** @type {Columns} */
 export const CLIENT_COLUMNS = {
-  Device: defineProseColumn((client) => client.clientId),
-  'Stale for': (client) => formatDuration(client.staleForSeconds) + (client.syncedAt ? '' : ', never synced'),
+  Device: defineNameColumn((client) => client.clientId),
+  'Stale for': defineNameColumn((client) => formatDuration(client.staleForSeconds) + (client.syncedAt ? '' : ', never synced')),
   'Last contact': (client) => formatTime(client.lastContactAt),
   'Rule set': defineNameColumn((client) => client.ruleSet),
   Node: defineNameColumn((client) => client.node),

@@ -44,7 +44,18 @@ class ClientObservationTest {
     }
 
     @Test
+    void countsNoCheckpointBeforeTheLagOfStreamsIsKnown() throws Exception {
+        HttpSyncStream stream = gateway.openStream("ana", "{}");
+        stream.readCheckpoint();
+        stream.close();
+        waitForClose();
+
+        assertThat(Iterables.getOnlyElement(observeClients()).syncedAtMillis()).isZero();
+    }
+
+    @Test
     void reportsClientThatSyncedBetweenObservationsOnce() throws Exception {
+        observeClients();
         HttpSyncStream stream = gateway.openStream("ana", """
                 {"client_id": "c", "app_metadata": {"model": "<b>", "build": 7}}""");
         stream.readCheckpoint();
@@ -85,6 +96,7 @@ class ClientObservationTest {
 
     @Test
     void doesNotCountCheckpointOfAbortedDownload() throws Exception {
+        observeClients();
         gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
         Socket socket = openSocket();
         await().atMost(TIMEOUT)

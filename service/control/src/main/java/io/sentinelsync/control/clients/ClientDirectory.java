@@ -21,6 +21,7 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.service.HeadTimeline;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksResources;
@@ -106,15 +107,12 @@ public final class ClientDirectory implements AutoCloseable {
     }
 
     private void runUpdate() {
-        if (openStore == null) {
-            // A read of the statuses can wait for a stream's leader, while queries need only the store.
-            updateStore(false);
-        }
         var replicator = new ReplicatorClient(cluster);
         List<StreamStatus> statuses = Futures.collectAll(cluster.metadata().getView().list(StreamRecord.TABLE).stream()
                         .map(stream -> replicator.getStatuses(stream).thenApply(ShardStatuses::mergeStatuses)))
                 .join();
-        streamTimes = laggingStreams.applyStatuses(statuses, System.currentTimeMillis());
+        streamTimes = laggingStreams.applyStatuses(
+                statuses, HeadTimeline.readFrom(cluster.metadata().getView()), System.currentTimeMillis());
         updateStore(true);
     }
 

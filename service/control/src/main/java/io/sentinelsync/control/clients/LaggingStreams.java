@@ -2,6 +2,8 @@ package io.sentinelsync.control.clients;
 
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.service.HeadTimeline;
+import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.stream.StreamState;
 import java.util.HashMap;
 import java.util.List;
@@ -17,16 +19,18 @@ final class LaggingStreams {
     private Map<StreamId, String> causes = Map.of();
 
     /** Returns the time of each stream that lags. */
-    Map<StreamId, Long> applyStatuses(List<StreamStatus> statuses, long nowMillis) {
+    Map<StreamId, Long> applyStatuses(List<StreamStatus> statuses, HeadTimeline timeline, long nowMillis) {
         Map<StreamId, Long> newReachedMillis = new HashMap<>();
         Map<StreamId, Long> lagging = new HashMap<>();
         causes = new HashMap<>();
         for (StreamStatus status : statuses) {
             boolean isStreaming = status.state() == StreamState.STREAMING;
-            long estimatedMillis = Math.max(1, nowMillis - status.lagMillis());
-            // A stream that scans reads changes without a lag, but creates no checkpoint (I4).
-            long timeMillis = isStreaming ? estimatedMillis : reachedMillis.getOrDefault(status.id(), estimatedMillis);
-            newReachedMillis.put(status.id(), timeMillis);
+            Long knownMillis =
+                    isStreaming ? Long.valueOf(nowMillis - status.lagMillis()) : reachedMillis.get(status.id());
+            if (knownMillis != null) {
+                newReachedMillis.put(status.id(), knownMillis);
+            }
+            long timeMillis = knownMillis != null ? knownMillis : estimateTime(status, timeline, nowMillis);
             if (!isStreaming || status.lagMillis() > StreamStatus.MAX_HEALTHY_LAG_MILLIS) {
                 lagging.put(status.id(), timeMillis);
                 causes.put(
@@ -38,6 +42,18 @@ final class LaggingStreams {
         }
         reachedMillis = newReachedMillis;
         return lagging;
+    }
+
+    /** Estimates the time of a stream that this process has not seen streaming. Returns 0 if nothing dates its last checkpoint. */
+    private static long estimateTime(StreamStatus status, HeadTimeline timeline, long nowMillis) {
+        boolean isScanning = status.snapshot() != null || status.state() == StreamState.RESNAPSHOTTING;
+        if (status.leader() != null && (!isScanning || status.checkpointId() == 0)) {
+            return nowMillis - status.lagMillis();
+        }
+        // A stream that scans reads changes without a lag, but creates no checkpoint (I4). Only a leader measures the
+        // lag.
+        return timeline.findTimeBefore(CheckpointIds.toCounter(status.checkpointId()))
+                .orElse(0);
     }
 
     /** Returns an empty text unless {@code stream} lags. */

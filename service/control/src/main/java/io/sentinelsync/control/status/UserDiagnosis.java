@@ -115,7 +115,8 @@ final class UserDiagnosis {
         }
         connections.forEach(connection -> findings.addAll(explainConnection(connection)));
         if (findings.isEmpty()) {
-            findings.add("Every connection is current. If a document is missing, `rules explain` shows why.");
+            findings.add(
+                    "Every connection is current. If a document is missing, `rules explain` shows why. An SDK applies no checkpoint while it has an edit to upload, so also check that its uploads succeed.");
         }
         // A rejected document explains a missing row, but never a missing or refused connection.
         conditions.stream()

@@ -250,7 +250,7 @@ public final class GatewayService implements AutoCloseable {
     /**
      * Reports each open sync stream, and each one that has closed since the last call. Makes a system call for each open one.
      *
-     * @param laggingStreams for each stream that is behind the source, the time up to which it has the source's changes. It
+     * @param laggingStreams for each stream that is behind the source, the time up to which it has the source's changes, or 0 if that is unknown. It
      *     applies until the next call
      */
     public void observeClients(Map<StreamId, Long> laggingStreams, Consumer<ClientObservation> consumer) {

@@ -42,6 +42,9 @@ final class DeliveryTracker extends ChannelInboundHandlerAdapter {
     /** The time of the last checkpoint that the kernel has accepted completely, or 0. */
     private volatile long writtenAtMillis;
 
+    /** Confined to the event loop. */
+    private boolean hasWrittenCheckpoint;
+
     /** Null after the close, so that the connection's memory is free before the last observation. */
     @GuardedBy("this")
     private @Nullable StreamConnection connection;
@@ -77,7 +80,8 @@ final class DeliveryTracker extends ChannelInboundHandlerAdapter {
 
     /** Must be called on the channel's event loop. */
     void recordWrittenCheckpoint(long announcedAtMillis, StreamConnection writer, TransportMetrics metrics) {
-        if (writtenAtMillis == 0) {
+        if (!hasWrittenCheckpoint) {
+            hasWrittenCheckpoint = true;
             metrics.recordFirstSync(isResumed, System.currentTimeMillis() - connectedAtMillis);
         }
         writtenAtMillis = owner.limitToStream(announcedAtMillis, writer);

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The trackers of a gateway's open sync streams, and of those that have closed since the last observation. Thread-safe. */
 public final class DeliveryTrackers {
@@ -16,7 +17,9 @@ public final class DeliveryTrackers {
     private final Set<DeliveryTracker> trackers = ConcurrentHashMap.newKeySet();
     private final AtomicLong closedBytes = new AtomicLong();
     private final long maxClosedBytes;
-    private volatile Map<StreamId, Long> laggingStreams = Map.of();
+
+    /** Null until the first observation. Any stream can lag then, so no checkpoint counts as recent. */
+    private volatile @Nullable Map<StreamId, Long> laggingStreams;
 
     public DeliveryTrackers(long maxClosedBytes) {
         this.maxClosedBytes = maxClosedBytes;
@@ -37,6 +40,9 @@ public final class DeliveryTrackers {
     /** Returns {@code timeMillis}, or the earlier time up to which the stream of {@code connection} has the source's changes. */
     long limitToStream(long timeMillis, StreamConnection connection) {
         Map<StreamId, Long> limits = laggingStreams;
+        if (limits == null) {
+            return 0;
+        }
         StreamId stream = limits.isEmpty() ? null : connection.getSessionProgress().stream();
         return stream == null ? timeMillis : Math.min(timeMillis, limits.getOrDefault(stream, timeMillis));
     }

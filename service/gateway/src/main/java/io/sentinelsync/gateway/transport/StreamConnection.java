@@ -17,7 +17,6 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
-import io.sentinelsync.gateway.protocol.CheckpointLine;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.gateway.sync.SendBudget;
@@ -97,7 +96,7 @@ abstract class StreamConnection implements SessionOutput {
     private @Nullable PeerBufferEstimator peerBuffer;
 
     private long writtenCheckpointId;
-    private long announcedAtMillis;
+    private final AnnouncementTimer announcements = new AnnouncementTimer();
     private int pendingWriteCount;
     private int pendingLargeBytes;
     private boolean isStarted;
@@ -343,7 +342,7 @@ abstract class StreamConnection implements SessionOutput {
         // The listener captures values instead of the batch, so that a slow reader does not keep its lines in memory.
         int estimatedSize = batch.estimatedSize;
         int largeSize = batch.largeSize;
-        long completedMillis = trackAnnouncements(batch.lines);
+        long completedMillis = announcements.trackLines(batch.lines, System::currentTimeMillis);
         pendingWriteCount++;
         pendingLargeBytes += largeSize;
         try {
@@ -378,19 +377,6 @@ abstract class StreamConnection implements SessionOutput {
         if (batch.isConfirmation && writtenCheckpointId != previousCheckpointId) {
             context.metrics().recordSocketStage(userId, previousCheckpointId, batch.queuedAtNanos);
         }
-    }
-
-    /** Returns when the last checkpoint that {@code lines} complete was announced, or 0 if they complete none. */
-    private long trackAnnouncements(List<SyncLine> lines) {
-        long completedMillis = 0;
-        for (SyncLine line : lines) {
-            if (line instanceof CheckpointLine) {
-                announcedAtMillis = System.currentTimeMillis();
-            } else if (line instanceof SyncLine.Complete) {
-                completedMillis = announcedAtMillis;
-            }
-        }
-        return completedMillis;
     }
 
     private void releaseBytes(int byteCount, int largeSize) {

@@ -8,6 +8,7 @@ import io.sentinelsync.replicator.protocol.StreamHealth;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -27,8 +28,16 @@ public record HeadTimeline(List<Sample> samples) {
         samples = List.copyOf(samples);
     }
 
-    static HeadTimeline readFrom(MetadataView metadata) {
+    public static HeadTimeline readFrom(MetadataView metadata) {
         return metadata.get(KEY).orElseGet(() -> new HeadTimeline(List.of()));
+    }
+
+    /** Returns a time before which the source did not have {@code counter}: that of the last sample below it. */
+    public OptionalLong findTimeBefore(long counter) {
+        return samples.stream()
+                .filter(sample -> sample.counter() < counter)
+                .mapToLong(Sample::millis)
+                .max();
     }
 
     /** Keeps the gaps between samples proportional to their age. A restored source or a clock that goes back drops later samples. */
