@@ -31,8 +31,19 @@ that completed the new stream, disconnected, and returned after a rollback: its 
 | After one page, for an urgent change | 0.3 s on the slow link. But with 40 urgent writes a second, a download of 22 MB over loopback took 70 and 74 s instead of 2 s: each new transfer's first read waits until storage has reached its checkpoint |
 | **After 250 ms of progress, for an urgent change** | The same download takes 5.8 to 7.7 s. An isolated urgent row waits no longer |
 
-Progress alone does not guarantee a whole checkpoint, because each announcement also adds the newer rows of the other buckets. So the gateway counts the interruptions
-at which more operations remain than before the announcement, and allows 64. The number is not tuned: it covers 16 s of a bulk update that arrives faster than the link carries it.
+Progress alone does not guarantee a whole checkpoint, because each announcement also adds the newer rows of the other buckets. The first version therefore allowed 64
+interruptions at which more operations remained than before the announcement. A model tester rewrote urgent rows at 400 KB/s on the slow link. Each round then lasted as long as
+the urgent rows took, a whole checkpoint needed 140 to 180 s, and a client that renewed its token every 90 s got none in 300 s, because a reconnect resets the count. Now:
+
+- After an interruption, the remaining buckets get as much time as the urgent rows took. That needs no state which a reconnect could lose.
+- The limit is 20 s of such transfers instead of a count. One transfer counts at most 5 s, because the one that announces a bulk update is long and harmless. Neither number is tuned.
+
+In one run of the tester's scenario, all three clients then had a whole checkpoint within 40 s, and further ones about every 40 s.
+
+Not interrupting while a confirmation is due was rejected: the gateway knows answers by user, so one device's edit would delay the urgent rows of the user's other devices.
+
+**A limit that the same tester found.** An SDK with an unconfirmed edit does not apply a whole checkpoint, and discards it at the next announcement. If that checkpoint
+changed the rules, and the answer to the edit arrives late, the next partial checkpoint mixes old and new rows. The gateway cannot see what a client has applied.
 
 ## Buffers
 

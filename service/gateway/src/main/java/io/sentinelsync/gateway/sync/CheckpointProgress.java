@@ -1,14 +1,19 @@
 package io.sentinelsync.gateway.sync;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** The checkpoints that one session has announced and completed, and those that it still owes its client. */
 final class CheckpointProgress {
     /**
-     * Every other interruption leaves fewer operations to send, so a whole checkpoint completes even if writes arrive faster than
-     * the client's link carries them (I16). The limit lets urgent rows pass while a bulk update is still arriving.
+     * The total duration of interrupted transfers that leave no fewer operations to send. Beyond it a checkpoint is sent whole, so
+     * one completes even if writes outpace the client's link (I16). The limit lets urgent rows pass while a bulk update is still
+     * arriving. It is far below a token's lifetime, because a reconnect resets the total.
      */
-    static final int MAX_INTERRUPTIONS_WITHOUT_REDUCTION = 64;
+    private static final long MAX_NANOS_WITHOUT_REDUCTION = SECONDS.toNanos(20);
+
+    /** Keeps the one long transfer that has announced a bulk update from exhausting that total. */
+    private static final long MAX_COUNTED_TRANSFER_NANOS = SECONDS.toNanos(5);
 
     private static final long UNKNOWN_CHECKPOINT_ID = Long.MAX_VALUE;
 
@@ -33,7 +38,10 @@ final class CheckpointProgress {
     private long completedAtNanos;
 
     /** Since the last whole checkpoint. */
-    private int interruptionsWithoutReduction;
+    private long nanosWithoutReduction;
+
+    /** Whether a transfer was interrupted since the last whole checkpoint. */
+    private boolean wasInterrupted;
 
     CheckpointProgress(long nowNanos) {
         completedAtNanos = nowNanos;
@@ -111,12 +119,17 @@ final class CheckpointProgress {
         lacksWriteCheckpoint = !isWriteCheckpoint(checkpointId);
     }
 
-    /** Counts an interruption of the announced checkpoint. Returns false if that checkpoint must be completed instead. */
-    boolean tryInterrupt(boolean hasReducedBacklog) {
-        if (interruptionsWithoutReduction == MAX_INTERRUPTIONS_WITHOUT_REDUCTION) {
+    boolean wasInterrupted() {
+        return wasInterrupted;
+    }
+
+    /** Counts an interruption {@code transferNanos} after the announcement. Returns false if that checkpoint must be completed instead. */
+    boolean tryInterrupt(boolean hasReducedBacklog, long transferNanos) {
+        if (nanosWithoutReduction >= MAX_NANOS_WITHOUT_REDUCTION) {
             return false;
         }
-        interruptionsWithoutReduction += hasReducedBacklog ? 0 : 1;
+        nanosWithoutReduction += hasReducedBacklog ? 0 : Math.min(transferNanos, MAX_COUNTED_TRANSFER_NANOS);
+        wasInterrupted = true;
         return true;
     }
 
@@ -124,6 +137,7 @@ final class CheckpointProgress {
         hasIncompleteCheckpoint = false;
         completedCheckpointId = checkpointId;
         completedAtNanos = nowNanos;
-        interruptionsWithoutReduction = 0;
+        nanosWithoutReduction = 0;
+        wasInterrupted = false;
     }
 }

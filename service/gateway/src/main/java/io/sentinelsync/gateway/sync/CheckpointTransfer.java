@@ -129,7 +129,7 @@ final class CheckpointTransfer {
         if (partials == null
                 || next == null
                 || headId <= getCheckpointId()
-                || !partials.hasMadeProgress(next, readClock())
+                || !partials.hasMadeProgress(next, session.getCheckpoints().wasInterrupted(), readClock())
                 || !view.allowsPartialCheckpoints()
                 || !view.getRulesId().equals(rulesId)) {
             return false;
@@ -137,7 +137,8 @@ final class CheckpointTransfer {
         boolean mayAddUrgentBucket = next.getAnnouncedPriority() > CheckpointLine.HIGHEST_PRIORITY
                 && !selection.isResolvedAt(view, resolver, headId);
         return (mayAddUrgentBucket || partials.hasUrgentChange(next, headId))
-                && session.getCheckpoints().tryInterrupt(partials.hasReducedBacklog());
+                && session.getCheckpoints()
+                        .tryInterrupt(partials.hasReducedBacklog(), readClock() - partials.getAnnouncedAtNanos());
     }
 
     private Result runStep() {
@@ -285,7 +286,7 @@ final class CheckpointTransfer {
         CheckpointProgress checkpoints = session.getCheckpoints();
         OriginMarkers markers = session.getMarkers();
         if (view.allowsPartialCheckpoints() && markers.showsOnlyRules(rulesId)) {
-            partials = new PartialCheckpoints(selection.getCursors(), bucketSummaries, resolver);
+            partials = new PartialCheckpoints(selection.getCursors(), bucketSummaries, resolver, readClock());
         }
         boolean isRequired = checkpoints.isCheckpointRequired(getCheckpointId()) || markers.needsCheckpoint();
         CheckpointLine line =

@@ -30,6 +30,7 @@ final class PartialCheckpoints {
     private static final long MIN_PROGRESS_NANOS = MILLISECONDS.toNanos(250);
 
     private final List<BucketCursor> cursors;
+    private final long announcedAtNanos;
 
     /** The priorities after which a partial checkpoint is allowed. */
     private final NavigableSet<Integer> boundaries = new TreeSet<>();
@@ -46,7 +47,9 @@ final class PartialCheckpoints {
     private long progressStartNanos;
 
     /** Precedes the announcement of {@code summaries}, which has one element for each of {@code cursors}. */
-    PartialCheckpoints(List<BucketCursor> cursors, List<BucketSummary> summaries, BucketResolver resolver) {
+    PartialCheckpoints(
+            List<BucketCursor> cursors, List<BucketSummary> summaries, BucketResolver resolver, long nowNanos) {
+        this.announcedAtNanos = nowNanos;
         this.cursors = cursors;
         for (int index = 0; index < cursors.size(); index++) {
             BucketCursor cursor = cursors.get(index);
@@ -101,9 +104,18 @@ final class PartialCheckpoints {
         }
     }
 
-    /** Returns whether the transfer has been sending data of the priority at which it continues with {@code next}. */
-    boolean hasMadeProgress(BucketCursor next, long nowNanos) {
-        return progressPriority == next.getAnnouncedPriority() && nowNanos - progressStartNanos >= MIN_PROGRESS_NANOS;
+    /**
+     * Returns whether the transfer has been sending data of the priority at which it continues with {@code next}. After an
+     * interruption, that priority gets as much time as the urgent rows took, so that those cannot take the whole link.
+     */
+    boolean hasMadeProgress(BucketCursor next, boolean followsInterruption, long nowNanos) {
+        long urgentNanos = followsInterruption ? progressStartNanos - announcedAtNanos : 0;
+        return progressPriority == next.getAnnouncedPriority()
+                && nowNanos - progressStartNanos >= Math.max(MIN_PROGRESS_NANOS, urgentNanos);
+    }
+
+    long getAnnouncedAtNanos() {
+        return announcedAtNanos;
     }
 
     /** Returns whether fewer operations remain than before this transfer's announcement. */

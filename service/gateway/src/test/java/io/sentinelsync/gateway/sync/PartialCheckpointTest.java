@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs have priority 1, and notices priority 3. {@link SimulatedClient} checks the rows and the rules of each partial checkpoint. */
@@ -72,11 +73,13 @@ class PartialCheckpointTest {
         writeNotices(2 * NOTICE_COUNT);
         startSlowDownload();
 
-        writeUntilWholeCheckpoint(0);
+        int stepCount = writeUntilWholeCheckpoint(0);
 
-        assertThat(syncClient.interruptionCount)
-                .as("an interruption after progress has no limit")
-                .isGreaterThan(CheckpointProgress.MAX_INTERRUPTIONS_WITHOUT_REDUCTION);
+        assertThat(stepCount).as("steps of 200 ms").isGreaterThan(300);
+        assertThat(Integer.parseInt(
+                        syncClient.client.getPartialRows().get("jobs/urgent").replace("step ", "")))
+                .as("interruptions that reduce the backlog continue until the end")
+                .isGreaterThan(stepCount - 25);
     }
 
     @Test
@@ -101,6 +104,29 @@ class PartialCheckpointTest {
         writeUntilWholeCheckpoint(1);
 
         assertThat(syncClient.interruptionCount).isGreaterThan(1);
+    }
+
+    /** A reconnect, as at the renewal of a token, resets whatever a session has counted. */
+    @ParameterizedTest
+    @CsvSource({"jobs,1", "notices,25"})
+    void completesWholeCheckpointAcrossReconnectsIfWritesOutpaceTheLink(String collection, int urgentStepInterval) {
+        startSlowDownload();
+
+        for (int step = 1; step <= 1_000 && syncClient.client.getCheckpointId() == 0; step++) {
+            for (int index = 0; index < 4; index++) {
+                simulation.source.writeDocument(collection, "hot" + index, "ana", "step " + step);
+            }
+            if (step % urgentStepInterval == 0) {
+                simulation.source.writeDocument("jobs", "urgent", "ana", "step " + step);
+            }
+            simulation.cluster.publishCheckpoint();
+            simulation.advanceTime(syncClient.lineDelayMillis);
+            if (step % 450 == 0) {
+                syncClient.connectTo(simulation.actors.get(0));
+            }
+        }
+
+        assertThat(syncClient.client.getCheckpointId()).as("whole checkpoint").isPositive();
     }
 
     @Test
@@ -174,15 +200,17 @@ class PartialCheckpointTest {
         simulation.deliverMessages();
     }
 
-    /** Publishes an urgent row and {@code noticeCount} notices in the time that the link needs for one line. */
-    private void writeUntilWholeCheckpoint(int noticeCount) {
-        for (int step = 0; step < 2_000 && syncClient.client.getCheckpointId() == 0; step++) {
+    /** Publishes an urgent row and {@code noticeCount} notices in the time that the link needs for one line. Returns how often. */
+    private int writeUntilWholeCheckpoint(int noticeCount) {
+        int step = 0;
+        for (; step < 2_000 && syncClient.client.getCheckpointId() == 0; step++) {
             simulation.source.writeDocument("jobs", "urgent", "ana", "step " + step);
             writeNotices(noticeCount);
             simulation.cluster.publishCheckpoint();
             simulation.advanceTime(syncClient.lineDelayMillis);
         }
         assertThat(syncClient.client.getCheckpointId()).as("whole checkpoint").isPositive();
+        return step;
     }
 
     private void writeNotices(int count) {
