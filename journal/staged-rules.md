@@ -42,9 +42,9 @@ If only some shards then re-snapshot, the estimate can count such a document twi
 ## What failed
 
 - The mark of a disputed key first had an empty value, which a log entry reads as a deletion. Only shards without served rows wrote it, so one seed of 100 with shards lost two rows at the switch.
-- The sweep could delete the record of a reference key. The next leader then chose a key that was inserted after a truncation. The record now stays, without rows, until an event removes it.
-- The scan first paused while the log had 512 KiB uncommitted, whoever wrote them. A high write rate could have paused it without end, so it now counts only its own bytes.
-- `confirm` after a failed staging skipped the checks, although the operator had seen only the failure.
+- Found by reading: the sweep could delete the record of a reference key. The next leader would then choose a key that was inserted after a truncation. The record now stays, without rows, until an event removes it.
+- Found by reading: the scan first paused while the log had 512 KiB uncommitted, whoever wrote them. A high write rate could have paused it without end, so it now counts only its own bytes.
+- Found by reading: `confirm` after a failed staging skipped the checks, although the operator had seen only the failure.
 - One seed with eight shards exceeded the simulation's 45 s for recovery. Its first snapshot took 34 s, and the staged scan followed. The scenarios with staging now limit the two separately.
 
 ## Measurements

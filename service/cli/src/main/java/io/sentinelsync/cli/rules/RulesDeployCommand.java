@@ -120,9 +120,11 @@ final class RulesDeployCommand implements Callable<Integer> {
                 shardCount,
                 partialCheckpoints);
         String name = RulesCommand.resolveRuleSet(client, ruleSet);
+        boolean isStaged = false;
         try {
             DeploymentPlan plan = client.planDeployment(name, request);
             printPlan(plan);
+            isStaged = plan.method() == DeploymentPlan.Method.STAGED;
             if (isDryRun) {
                 return RulesCommand.printOutcome(plan.holdReason(), null);
             }
@@ -145,9 +147,18 @@ final class RulesDeployCommand implements Callable<Integer> {
         }
         int exitStatus = RulesCommand.printOutcome(result.holdReason(), result.nextStep());
         boolean hasProgress = result.message() == null ? result.changed() : result.streamCreated() || result.inPlace();
-        return exitStatus == 0 && hasProgress && !returnsAtOnce
-                ? printProgress(client, result.streamId(), result.version(), result.inPlace())
-                : exitStatus;
+        if (exitStatus != 0 || !hasProgress || returnsAtOnce) {
+            return exitStatus;
+        }
+        exitStatus = printProgress(client, result.streamId(), result.version(), result.inPlace());
+        // Rules that replace staged ones take over their version number.
+        if (exitStatus == 0
+                && isStaged
+                && client.planDeployment(name, request).method() != DeploymentPlan.Method.UNCHANGED) {
+            System.err.println("Another deployment has replaced these rules.");
+            return 1;
+        }
+        return exitStatus;
     }
 
     private static void printPlan(DeploymentPlan plan) {

@@ -122,7 +122,7 @@ public final class SnapshotTransitions {
                 ReplicatorError.RULES_CHANGED,
                 (change.stagedVersion() == 0
                                 ? "The rules change in place to version=%d.".formatted(change.version())
-                                : "The stream starts to stage version=%d in the background."
+                                : "The stream prepares to stage version=%d, whose own scan follows in the background."
                                         .formatted(change.stagedVersion()))
                         + " The scan covers collections=%s and any new ones.".formatted(scope));
         scanner.rescanCollections(scope, nowNanos);
