@@ -1,7 +1,7 @@
 # Review of the tests that changed in 0.6
 
-A model reviewer that wrote none of the changes read the changed lines of the tests, checkers, models, simulator and workloads from 06f8aff to 0fb0f0e4.
-For simulations, integration tests and checkers that are new in 0.6, it read the later edits. It ran no integration test. A verdict is from reading unless its row names a run.
+A model reviewer that wrote none of the changes read the changed lines of the tests, checkers, models, simulator and workloads from 06f8aff to f6ed6e14.
+For simulations, integration tests and checkers that are new in 0.6, it read the later edits. It completed no integration test. A verdict is from reading unless its row names a run.
 
 No test class was deleted, and no test has `@Disabled`. No workload of 0.5 changed beyond a comment.
 
@@ -10,6 +10,12 @@ No test class was deleted, and no test has `@Disabled`. No workload of 0.5 chang
 | Checker | Change | Restoration |
 |---|---|---|
 | The benchmark's `BucketPositions`, the gateway's `ModelSyncClient` | They accepted a bucket named `#~rules-ID` in every rule set, although only partial checkpoints have one | `LineParser` and `SimulatedClient` reject it otherwise. A gateway that always sends the marker fails `SessionTest`, and the benchmark has a test with a planted marker |
+
+## Weaker without a stated reason, and not restored
+
+| Test | Change | Attempt |
+|---|---|---|
+| `StagedRulesIT` (new) | 317bc7fc runs its node failures with 2 shards instead of 1 and 4, and with 4,000 documents instead of 6,000. One shard, the default, now needs `-Dstaging.shardCount=1`. The seeded simulation still covers it | The earlier class did not finish within 280 s at a load average of 269 on 32 cores, which shows neither a pass nor a failure |
 
 ## Weaker with a sound reason
 
@@ -26,6 +32,7 @@ No test class was deleted, and no test has `@Disabled`. No workload of 0.5 chang
 | `InPlaceRulesIT`, `PlanDifferenceTest`, `InPlaceCommandTest` | The small table has buckets of its own, and a narrowed bucket is sent again | Keeping a bucket's name leaked removed rows. The changelog states the cost, and a new case covers shared buckets |
 | `DatabaseIdentityIT` | A new client gets 503 instead of rows after a restart without the sentinel | The disks could have revoked rules. It asserts the code at each node, and the rows of the existing client |
 | `TokenVerifierTest` | A key's `issuer` member no longer restricts it. The JWKS timeout may take 45 s instead of 20 | The changelog states the former. The timeout now uses the real clock |
+| `DashboardIT` | It no longer checks that a resumed node reports no `NO_QUORUM`, which 0.6 had added | `StatusCollectorTest` checks the repeated read deterministically. No test checks it on a cluster |
 | `ReplicatedLogTest` | It ignores an exception of another thread after the injected failure | It still requires the fatal error |
 | `ShardedSourceIT` (new) | Some assertions are retried, and one accepts any transient error | They concern which error a busy machine reports first, and not data |
 | `workloads/failover.yaml` (new) | The largest image fell from 15 to 11 MB before its first commit, after a run with 11 violations | In Base64, 15 MB exceeds the documented 15.25 MiB of a row, so the workload was invalid. 11 MB is 92% of that limit |
@@ -73,5 +80,5 @@ A limit is *proven* if two executions give the service the same observations and
 
 ## Found on the way
 
-Seed 600 of `keepsPromisesWhileRulesAreStagedAndCollectionsChangeWithoutEvents`, which is not a default seed, fails `ChangeCountChecker` with a count of -1.
-The interval has a dropped collection that starts no re-snapshot. The position counts that event and the count of changes does not, so the checker appears to be wrong. It was not changed.
+Seed 600 of `keepsPromisesWhileRulesAreStagedAndCollectionsChangeWithoutEvents`, which is not a default seed, failed `ChangeCountChecker` with a count of -1.
+The position counted the drop of a staged collection, and the count of changes did not. Since fa87ec03 both the stream and the checker count it, so the comparison stays exact.
