@@ -144,8 +144,8 @@ class RoundTest extends ScenarioTestBase {
         stream.requestCheckpoint();
         var readCount = new AtomicInteger();
         source.beforeCheck = readCount::incrementAndGet;
-        // The second read is the listing.
-        simulation.runUntil(() -> !slowBumps.isEmpty() && readCount.get() == 2);
+        // Two key queries precede the listing.
+        simulation.runUntil(() -> !slowBumps.isEmpty() && readCount.get() == 3);
         writerStore.checkedBumpSender = loop::sendMessage;
 
         // Only the slow bump's round has succeeded, and it precedes the truncation.
