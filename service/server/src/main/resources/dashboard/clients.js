@@ -8,7 +8,7 @@ import { createTable, defineNameColumn, defineProseColumn, formatDuration, forma
 export const CLIENT_COLUMNS = {
   Device: defineNameColumn((client) => client.clientId),
   'Stale for': defineNameColumn((client) => formatDuration(client.staleForSeconds) + (client.syncedAt ? '' : ', never synced')),
-  'Last contact': (client) => formatTime(client.lastContactAt),
+  'Last contact': defineNameColumn((client) => formatTime(client.lastContactAt)),
   'Rule set': defineNameColumn((client) => client.ruleSet),
   Node: defineNameColumn((client) => client.node),
   App: defineProseColumn(({ appMetadata }) => Object.entries(appMetadata).map(([key, value]) => `${key}: ${value}`).join(', ')),
