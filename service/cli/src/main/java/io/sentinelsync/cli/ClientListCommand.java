@@ -23,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -37,10 +38,15 @@ final class ClientListCommand implements Callable<Integer> {
             names = "--stale-for",
             paramLabel = "DURATION",
             required = true,
+            showDefaultValue = Visibility.NEVER,
             description = "The least age of a client's data, such as 2h.")
     private Duration staleFor = Duration.ZERO;
 
-    @Option(names = "--limit", paramLabel = "N", description = "The most clients to print. Default: all.")
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "The most clients to print. Default: all.")
     private int limit = Integer.MAX_VALUE;
 
     @Option(names = "--json", description = "Prints JSON.")

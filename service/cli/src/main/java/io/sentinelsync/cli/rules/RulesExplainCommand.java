@@ -101,6 +101,9 @@ public final class RulesExplainCommand implements Callable<Integer> {
                 (collection == null) == (documentId == null && documentFile == null)
                         && (documentId == null || documentFile == null),
                 "To explain a document, give --collection with either --id or --document.");
+        checkArgument(
+                documentId == null || dataFile != null || sourceUri != null || directory != null,
+                "--id requires --source-uri, --data or --directory, from which the document is read.");
         if (directory != null) {
             var cluster = ClusterDescriptor.readFromDirectory(directory);
             sourceUri = cluster.sourceUri();

@@ -77,6 +77,14 @@ class RulesCommandsTest {
         assertThat(output).contains(expectedSummary, expectedDetail);
     }
 
+    @Test
+    void namesSourceOptionsIfDocumentHasNoSource() throws IOException {
+        String rulesFile = writeFile("rules.yaml", RULES);
+
+        assertThat(runCommand(1, new RulesExplainCommand(), rulesFile, "--user=u1", "--collection=jobs", "--id=1"))
+                .contains("--id requires --source-uri");
+    }
+
     private String writeFile(String name, String content) throws IOException {
         return Files.writeString(directory.resolve(name), content).toString();
     }
