@@ -192,6 +192,8 @@ public final class ShardedMongo implements AutoCloseable {
         runAdminCommand("""
                 {createRole: 'shardedSource', roles: [], privileges: [
                   {resource: {cluster: true}, actions: ['appendOplogNote', 'inprog']},
+                  {resource: {db: '', collection: ''}, actions: ['changeStream', 'find']},
+                  {resource: {db: 'config', collection: 'collections'}, actions: ['find']},
                   {resource: {db: 'config', collection: 'shards'}, actions: ['find']}]}
                 """);
     }

@@ -34,6 +34,7 @@ final class ChangeEventParser {
         WRITE,
         DELETE,
         REORDERED,
+        DUPLICATE_ID,
         OTHER
     }
 
@@ -70,6 +71,10 @@ final class ChangeEventParser {
                     event,
                     "A delete and an insert of one _id under different shard keys may have arrived in reverse order");
         }
+        if (effect == Effect.DUPLICATE_ID) {
+            return createDiscontinuity(
+                    event, "An inserted or deleted _id has another document under a different shard key");
+        }
         if (effect == Effect.OTHER || token == null || namespace == null || documentKey == null) {
             return createDiscontinuity(event, "The source reported an event that is not a document write");
         }
@@ -104,6 +109,9 @@ final class ChangeEventParser {
         }
         if (operationType.hasString("delete")) {
             return Effect.DELETE;
+        }
+        if (operationType.hasString(ShardEvent.DUPLICATE_ID)) {
+            return Effect.DUPLICATE_ID;
         }
         return operationType.hasString(ShardEvent.REORDERED_INSERT)
                         || operationType.hasString(ShardEvent.REORDERED_DELETE)

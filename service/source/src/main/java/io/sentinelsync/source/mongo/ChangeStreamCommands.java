@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds the aggregate command that opens a change stream.
  *
- * <p>On MongoDB, only a filter with other databases needs a stream of the whole deployment, and the privileges for it. That stream's events
+ * <p>On a replica set, only a filter with other databases needs a stream of the whole deployment, and the privileges for it. That stream's events
  * carry the {@linkplain CollectionNames qualified name} in {@code ns.coll} and {@code to.coll}, so no later step can take another database's collection or
  * sentinel for that of {@code source.database}. The events of that database, and their tokens, are the same in both streams.
  */
@@ -70,9 +70,13 @@ final class ChangeStreamCommands {
                 : database;
     }
 
-    /** On DocumentDB, every listing for such a filter fails, but a shared cursor still serves the other streams. */
+    /**
+     * On DocumentDB, every listing for such a filter fails, but a shared cursor still serves the other streams. On a sharded source,
+     * a transaction's first write decides its interval, and that write can be in any database.
+     */
     static boolean isMultiDatabase(SourceDialect dialect, CollectionFilter filter) {
-        return dialect.isMongoDb() && !filter.listOtherDatabases().isEmpty();
+        return dialect == SourceDialect.SHARDED_MONGODB
+                || (dialect.isMongoDb() && !filter.listOtherDatabases().isEmpty());
     }
 
     /** Returns a DocumentDB {@code aggregate} for all collections of {@code database} except {@code excludedNames}. */
@@ -113,9 +117,13 @@ final class ChangeStreamCommands {
                     // valid.
                     endQuery.append("ns.db", ownDatabase);
                 }
+                BsonDocument selection = createNameCondition("$ns", ownDatabase, filter);
+                if (dialect == SourceDialect.SHARDED_MONGODB) {
+                    selection.put("$expr", createCall("$or", selection.get("$expr"), createTransactionCondition()));
+                }
                 yield createCall(
                         "$or",
-                        createNameCondition("$ns", ownDatabase, filter),
+                        selection,
                         createNameCondition("$to", ownDatabase, filter)
                                 .append("operationType", new BsonString("rename")),
                         endQuery);
@@ -126,6 +134,10 @@ final class ChangeStreamCommands {
                 yield query;
             }
         };
+    }
+
+    private static BsonDocument createTransactionCondition() {
+        return BsonDocument.parse("{$ne: [{$type: '$txnNumber'}, 'missing']}");
     }
 
     /**
@@ -201,8 +213,22 @@ final class ChangeStreamCommands {
             projection.put(field, createCall("$cond", new BsonString(path), renamed, new BsonString("$$REMOVE")));
         }
         if (dialect == SourceDialect.SHARDED_MONGODB) {
-            // ShardKeyChanges reads the shard key from post-images, so none is replaced.
-            projection.putAll(BsonDocument.parse("{lsid: 1, txnNumber: 1}"));
+            projection.putAll(BsonDocument.parse("{lsid: 1, txnNumber: 1, clusterTime: 1}"));
+            BsonValue isSelected =
+                    createNameCondition("$ns", ownDatabase, filter).get("$expr");
+            BsonDocument isUnselected =
+                    createCall("$and", createTransactionCondition(), createCall("$not", isSelected));
+            projection.put(
+                    "operationType",
+                    createCall(
+                            "$cond",
+                            isUnselected,
+                            new BsonString(ShardEvent.UNSELECTED),
+                            new BsonString("$operationType")));
+            // ShardKeyChanges reads the shard key from post-images, so no row filter replaces one.
+            projection.put(
+                    "fullDocument",
+                    createCall("$cond", isUnselected, new BsonString("$$REMOVE"), new BsonString("$fullDocument")));
         } else if (!filter.documentFilters().isEmpty()) {
             var arguments = new BsonArray(List.of(
                     ExclusionExpression.translateFilters(

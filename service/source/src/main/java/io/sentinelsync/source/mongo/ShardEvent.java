@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,13 @@ record ShardEvent(
 
     static final String REORDERED_DELETE = "reorderedDelete";
 
+    /** The {@code operationType} of an insert or delete whose {@code _id} has another document. It becomes a discontinuity too. */
+    static final String DUPLICATE_ID = "duplicateId";
+
+    /** The {@code operationType} of a transaction's write to a collection outside the cursor's filter. It is never delivered. */
+    static final String UNSELECTED = "unselected";
+
+    private static final Bytes UNSELECTED_UTF8 = Bytes.fromUtf8(UNSELECTED);
     private static final Bytes INSERT = Bytes.fromUtf8("insert");
     private static final Bytes DELETE = Bytes.fromUtf8("delete");
     private static final Bytes REORDERED_INSERT_UTF8 = Bytes.fromUtf8(REORDERED_INSERT);
@@ -94,6 +102,14 @@ record ShardEvent(
 
     boolean isReordered() {
         return operation.equals(REORDERED_INSERT_UTF8) || operation.equals(REORDERED_DELETE_UTF8);
+    }
+
+    boolean isUnselected() {
+        return operation.equals(UNSELECTED_UTF8);
+    }
+
+    BsonTimestamp readClusterTime() {
+        return RawBson.wrapDocument(raw).getTimestamp("clusterTime");
     }
 
     boolean isSentinelWrite() {
@@ -152,9 +168,14 @@ record ShardEvent(
 
     /** Like {@link #readDocumentKey}, for those of {@code paths} that the {@link #postImage} has. */
     Map<String, DocumentKey> readPostImageKey(Set<String> paths) {
+        return readKey(requireNonNull(postImage), paths);
+    }
+
+    /** Returns the values of those of {@code paths} that {@code document} has. */
+    static Map<String, DocumentKey> readKey(Bytes document, Set<String> paths) {
         Map<String, DocumentKey> key = new HashMap<>();
         for (String path : paths) {
-            findValue(RawBson.scanDocument(requireNonNull(postImage)), path).ifPresent(value -> key.put(path, value));
+            findValue(RawBson.scanDocument(document), path).ifPresent(value -> key.put(path, value));
         }
         return key;
     }

@@ -42,6 +42,7 @@ final class ShardedEventReader implements RawEventReader {
 
     private final RawEventReader reader;
     private final Supplier<SourceShardList> listReader;
+    private final DuplicateIdDetector duplicates;
     private final ShardedSourceHost host;
     private final long fetchNanos;
     private final EventBuffer buffer;
@@ -65,9 +66,13 @@ final class ShardedEventReader implements RawEventReader {
      * @param fetchTime how long {@link #readBatch} waits for an event
      */
     ShardedEventReader(
-            RawEventReader reader, Supplier<SourceShardList> listReader, ShardedSourceHost host, Duration fetchTime) {
+            RawEventReader reader,
+            Supplier<SourceShardList> listReader,
+            DuplicateIdDetector duplicates,
+            ShardedSourceHost host,
+            Duration fetchTime) {
         this.reader = reader;
-
+        this.duplicates = duplicates;
         this.listReader = listReader;
         this.host = host;
         fetchNanos = fetchTime.toNanos();
@@ -121,7 +126,7 @@ final class ShardedEventReader implements RawEventReader {
                     && findTopology().orElse(topologyAtOpen) != topologyAtOpen;
         }
         events.forEach(this::observeEvent);
-        return events;
+        return duplicates.markEvents(events);
     }
 
     @Override

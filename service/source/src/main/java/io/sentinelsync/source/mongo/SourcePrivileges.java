@@ -13,14 +13,28 @@ import org.bson.BsonValue;
 
 /** The privileges of the source's user. */
 final class SourcePrivileges {
-    /** A privilege that the {@link ShardRounds} need. {@code resource} is JSON. */
-    private record Privilege(String action, String resource, String purpose) {}
+    /** A privilege that a sharded source needs. {@code resource} is JSON. */
+    private record Privilege(String roleSuffix, String action, String resource, String purpose) {}
 
     private static final ImmutableList<Privilege> SHARDED_PRIVILEGES = ImmutableList.of(
             new Privilege(
-                    "appendOplogNote", "{cluster: true}", "order the sentinel after the writes of all source shards"),
-            new Privilege("find", "{db: \"config\", collection: \"shards\"}", "list the source shards"),
-            new Privilege("inprog", "{cluster: true}", "find the end of a transaction"));
+                    "appendOplogNote",
+                    "appendOplogNote",
+                    "{cluster: true}",
+                    "order the sentinel after the writes of all source shards"),
+            new Privilege("find", "find", "{db: \"config\", collection: \"shards\"}", "list the source shards"),
+            new Privilege("inprog", "inprog", "{cluster: true}", "find the end of a transaction"),
+            new Privilege(
+                    "changeStream",
+                    "changeStream",
+                    "{db: \"\", collection: \"\"}",
+                    "find the first write of a transaction"),
+            new Privilege("findAny", "find", "{db: \"\", collection: \"\"}", "find the first write of a transaction"),
+            new Privilege(
+                    "findShardKeys",
+                    "find",
+                    "{db: \"config\", collection: \"collections\"}",
+                    "detect a duplicate _id"));
 
     private final BsonDocument authInfo;
 
@@ -90,7 +104,7 @@ final class SourcePrivileges {
         return ("through mongos, run db.adminCommand({createRole: \"%1$s\", roles: [], privileges: [{resource: %2$s, actions: [\"%3$s\"]}]})"
                         + " and then db.getSiblingDB(%4$s).runCommand({grantRolesToUser: %5$s, roles: [{role: \"%1$s\", db: \"admin\"}]}).")
                 .formatted(
-                        "sentinelSync_" + privilege.action(),
+                        "sentinelSync_" + privilege.roleSuffix(),
                         privilege.resource(),
                         privilege.action(),
                         quoteText(user.getString("db")),

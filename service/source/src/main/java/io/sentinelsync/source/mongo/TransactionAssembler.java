@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>All events of a transaction are delivered between the same two sentinel events.
  *   <li>All cursors deliver the same events between two sentinel events (A4), wherever they have opened. A cursor delivers nothing
- *       while it may have missed the first event of a transaction that has further ones.
+ *       while it may have missed the first event of a transaction that has further ones. That event does not depend on the cursor's filter,
+ *       because every cursor receives the {@linkplain ShardEvent#UNSELECTED other writes} of transactions too, from all databases.
  *   <li>If a delete is delivered after a later insert of its {@code _id}, and that document still exists, one of the two is {@linkplain
  *       ShardEvent#isReordered marked}. {@link RecentInserts} finds those that mongos reverses, and this class those that it reverses.
  *   <li>A sentinel event keeps its stamps only if a round preceded its bump.
@@ -203,6 +204,9 @@ final class TransactionAssembler {
             }
             owner.indexBytes += addedBytes;
             indexBytes += addedBytes;
+        }
+        if (event.isUnselected()) {
+            return;
         }
         Bytes checked = event.documentKey() == null ? event.raw() : checkOrder(event, owner);
         // An omitted interval needs no events. Whether the last interval is omitted is known before its first event.

@@ -18,6 +18,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.InsertManyOptions;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.source.ChangeCursor;
@@ -62,6 +63,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The adapter on one sharded MongoDB, with a new database per test. The sentinel is on shard0, and {@code region: 1} on shard1. */
 class ShardedSourceIT {
@@ -270,7 +273,7 @@ class ShardedSourceIT {
 
             assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*WWS+");
             assertThat(cluster.getMembers("shard1"))
-                    .map(member -> member.hasCursor(database, STREAM))
+                    .map(member -> member.hasCursor(PinnedSession.ADMIN_DATABASE, STREAM))
                     .containsExactly(false, true);
         }
     }
@@ -294,6 +297,73 @@ class ShardedSourceIT {
                 assertThat(fetchThroughNewBump(resumed))
                         .startsWith(events.subList(index + 1, events.size()).toArray(ChangeEvent[]::new));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void assignsTransactionToSameIntervalWithEveryFilter(boolean isOtherDatabase) {
+        String auditDatabase = isOtherDatabase ? database + "erp" : database;
+        cluster.createDatabase(auditDatabase);
+        MongoCollection<BsonDocument> audits = cluster.createShardedCollection(auditDatabase, "audits", "region");
+        String auditName = isOtherDatabase ? CollectionNames.createName(auditDatabase, "audits") : "audits";
+        ResumeToken token;
+        List<ChangeEvent> narrowEvents;
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, null);
+                ClientSession session = cluster.getApplication().startSession()) {
+            token = Iterables.getLast(listTokens(fetchThroughNewBump(cursor)));
+            Runnable transaction = () -> session.withTransaction(() -> {
+                audits.insertOne(session, parseOrder("{_id: 1, region: 0}"));
+                return orders.insertOne(session, parseOrder("{_id: 2, region: 1}"));
+            });
+            narrowEvents = fetchWhileCommitIsPaused(audits, 1, cursor, transaction, () -> {});
+        }
+
+        CollectionFilter wideFilter = CollectionFilter.of(List.of("orders", auditName), List.of());
+        String wideUri = cluster.createUser(
+                database + "wide",
+                "{role: 'readWrite', db: '%s'}, 'readAnyDatabase', 'shardedSource'".formatted(database));
+        try (MongoSource reader = MongoSource.connect(new SourceSettings(wideUri, database, Duration.ofSeconds(20)));
+                ChangeCursor cursor = reader.openCursor(STREAM, wideFilter, token)) {
+            String wideOrder = describeOrder(fetchThroughNewBump(cursor));
+            assertThat(wideOrder).matches("S*WWS{5,}");
+            assertThat(wideOrder.replace("WW", "W")).startsWith(describeOrder(narrowEvents));
+        }
+    }
+
+    /** A document without the shard key's field is on shard0, and the key of its events is its {@code _id} alone. */
+    @ParameterizedTest
+    @ValueSource(strings = {"{_id: 1, region: 0}", "{_id: 1}"})
+    void requestsScanAtInsertAndDeleteOfDuplicateId(String oldDocument) {
+        orders.insertOne(BsonDocument.parse(oldDocument));
+        try (ChangeCursor cursor = openCursorAtSentinel()) {
+            orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+            List<ChangeEvent> events = new ArrayList<>(fetchThroughNewBump(cursor));
+            // RecentInserts no longer has the insert after these bumps.
+            for (int count = 0; count < 3; count++) {
+                events.addAll(fetchThroughNewBump(cursor));
+            }
+            orders.deleteMany(parseOrder("{_id: 1, region: {$ne: 1}}"));
+            events.addAll(fetchThroughNewBump(cursor));
+
+            assertThat(describeOrder(events)).matches("S*DS+DS+");
+            assertThat(events)
+                    .filteredOn(ChangeEvent.Discontinuity.class::isInstance)
+                    .map(event -> ((ChangeEvent.Discontinuity) event).collections())
+                    .containsOnly(List.of("orders"));
+        }
+    }
+
+    @Test
+    void requestsNoScanIfIdIsInsertedAgainUnderItsShardKey() {
+        try (ChangeCursor cursor = openCursorAtSentinel()) {
+            for (String document : List.of("{_id: 1, region: 1}", "{_id: 2}")) {
+                orders.insertOne(BsonDocument.parse(document));
+                orders.deleteMany(BsonDocument.parse(document));
+                orders.insertOne(BsonDocument.parse(document));
+            }
+
+            assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*W{6}S+");
         }
     }
 
@@ -394,7 +464,7 @@ class ShardedSourceIT {
             List<Finding> errors = findErrors(checked);
             assertThat(errors)
                     .map(error -> error.message().replaceAll(".*the action (\\w+).*", "$1"))
-                    .containsExactly("appendOplogNote", "find", "inprog");
+                    .containsExactly("appendOplogNote", "find", "inprog", "changeStream", "find", "find");
 
             for (Finding error : errors) {
                 Matcher commands = Pattern.compile("Command\\((\\{.*?})\\)").matcher(error.remedy());
@@ -540,12 +610,21 @@ class ShardedSourceIT {
                 .toList();
     }
 
-    /**
-     * Runs {@code transaction} while the source shard with {@code pausedIndex} does not commit. Once the other one has committed its
-     * write of {@code _id: 1}, runs {@code fault} and bumps five times.
-     */
     private List<ChangeEvent> fetchWhileCommitIsPaused(
             int pausedIndex, ChangeCursor cursor, Runnable transaction, Runnable fault) {
+        return fetchWhileCommitIsPaused(orders, pausedIndex, cursor, transaction, fault);
+    }
+
+    /**
+     * Runs {@code transaction} while the source shard with {@code pausedIndex} does not commit. Once the other one has committed its
+     * write of {@code _id: 1} in {@code collection}, runs {@code fault} and bumps five times.
+     */
+    private List<ChangeEvent> fetchWhileCommitIsPaused(
+            MongoCollection<BsonDocument> collection,
+            int pausedIndex,
+            ChangeCursor cursor,
+            Runnable transaction,
+            Runnable fault) {
         List<ChangeEvent> events = new ArrayList<>();
         MongoServer primary = cluster.getMembers("shard" + pausedIndex).get(0);
         primary.runAdminCommand("{configureFailPoint: 'hangBeforeCommitingTxn', mode: 'alwaysOn'}");
@@ -553,7 +632,7 @@ class ShardedSourceIT {
         try {
             pollInSameThread()
                     .until(() -> commit.isDone()
-                            || orders.countDocuments(parseOrder("{_id: 1, region: %d}", 1 - pausedIndex)) == 1);
+                            || collection.countDocuments(parseOrder("{_id: 1, region: %d}", 1 - pausedIndex)) == 1);
             fault.run();
             // These bumps carry listings of the transaction, which must not release its first event.
             for (int count = 0; count < 5; count++) {
