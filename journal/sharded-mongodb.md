@@ -84,7 +84,7 @@ knows no rules, so it treats both cases alike.
 | Option | Cost | Verdict |
 |---|---|---|
 | The index holds a hash of the shard key, and the stream ignores a delete for another key | A new field in spools, chunks and every index record. Scans would need each collection's shard key, which `listCollections` lacks and which a refinement changes. A late update of the earlier document would still replace the hash | Not built |
-| Verify each delete by a read | A query on every source shard for each delete. The result depends on the time of the read, so two cursors would differ (A4) | Not built |
+| Verify each delete by a read | A query on every source shard for each delete. The result depends on the time of the read, so two cursors would differ (A4) | Not built for this case; see [duplicates](#duplicates-that-no-stream-sees) |
 | Hold each insert until a listing, like a transaction | One more bump for every confirmation | Not built |
 | **The cursor remembers the recent inserts, and turns a delete for another key into a scan** | About 32 bytes for each insert of the last two or three bumps. A resume reads those bumps again | Chosen: `RecentInserts` |
 
@@ -102,6 +102,40 @@ A scan is expensive, but the case needs two clients and a few milliseconds, and 
 Between the late events, a checkpoint can show the earlier document once more. It confirms neither write, because a request after the insert also follows the delete.
 
 The seeded model, without shared cluster times, loses a document within 20 seeds if the marks are removed, and none in 500 seeds with them.
+
+## Cursors with different filters
+
+A model tester lost an acknowledged insert, without any fault, by deploying rules that read one more collection. A transaction belongs to the interval of its first event, and we had overlooked that
+the cursor's filter decides which event that is. The wider cursor moved a write before the stream's last sentinel event, where the stream discarded it as a redelivery. The seeded model has one filter, so it could not show this.
+
+| Option | Verdict |
+|---|---|
+| A token names its filter, and another filter refuses it | Insufficient: a stream changes spools by sentinel, without a token. It would also re-snapshot every stream at most deployments |
+| Assign by the commit timestamp | The events of 7.0 have none |
+| Receive all transactions of `source.database`, and refuse rules that read other databases | Needs no further privilege, but removes a feature |
+| **Every cursor reads the whole deployment, and receives each transaction's writes** | Chosen |
+
+The server removes the documents of the unselected writes, and `TransactionAssembler` uses only their transaction. The user now needs `changeStream` and `find` on all databases. Transactions on unrelated collections
+now cost transfer, and make their interval wait for a listing. We have not measured either cost. Tokens keep their format.
+
+## Duplicates that no stream sees
+
+The same tester inserted an `_id` under a second shard key, and deleted the first document 3 s later. We had relied on the repeated insert of an indexed key to start a scan. But the first document is in no index if the rules exclude it,
+and in one stream shard's only. Elsewhere its delete removed the live document: 5 of 6 were lost with four stream shards, and 6 of 6 with a row filter. The manual's remedy for the stall was that very delete.
+
+| Option | Verdict |
+|---|---|
+| Every stream shard rescans when one does | Leaves the excluded document |
+| Remember inserts for longer | A duplicate can have any age |
+| The index holds a hash of the shard key | As above, and an update of the first document would still remove the second one's rows |
+| A snapshot read at the event's time | Deterministic, but MongoDB keeps 5 minutes of history, so a backlog would rescan |
+| **Look up each inserted or deleted `_id`, and turn the event into a scan if another document has it** | Chosen: `DuplicateIdDetector` |
+
+We had rejected the lookup because two cursors can get different results. That is safe: a mark replaces one event, so a stream that replays the other version fails its digest and re-snapshots. A cursor that marks nothing has seen that the
+other document was deleted or rewritten, and that write's event follows. Inserts are looked up too, because an update of one duplicate would otherwise replace the other's rows without a stall.
+
+A batch with inserts or deletes costs one query of `config.collections`, and one on all source shards for each collection whose shard key has a field outside `_id`. The measurements below precede those queries.
+A delete also causes a scan if its `_id` has been inserted under another shard key before the lookup, which a backlog makes likelier. The lookup probably covers the cases of `RecentInserts` too. We kept that class, because the seeded model has no lookups and checks only it.
 
 ## Faults on real clusters
 
