@@ -119,7 +119,8 @@ final class ChangeStreamCommands {
                 }
                 BsonDocument selection = createNameCondition("$ns", ownDatabase, filter);
                 if (dialect == SourceDialect.SHARDED_MONGODB) {
-                    selection.put("$expr", createCall("$or", selection.get("$expr"), createTransactionCondition()));
+                    selection.put(
+                            "$expr", createCall("$or", selection.getDocument("$expr"), createTransactionCondition()));
                 }
                 yield createCall(
                         "$or",
@@ -215,7 +216,7 @@ final class ChangeStreamCommands {
         if (dialect == SourceDialect.SHARDED_MONGODB) {
             projection.putAll(BsonDocument.parse("{lsid: 1, txnNumber: 1, clusterTime: 1}"));
             BsonValue isSelected =
-                    createNameCondition("$ns", ownDatabase, filter).get("$expr");
+                    createNameCondition("$ns", ownDatabase, filter).getDocument("$expr");
             BsonDocument isUnselected =
                     createCall("$and", createTransactionCondition(), createCall("$not", isSelected));
             projection.put(
