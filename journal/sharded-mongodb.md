@@ -137,6 +137,9 @@ other document was deleted or rewritten, and that write's event follows. Inserts
 A batch with inserts or deletes costs one query of `config.collections`, and one on all source shards for each collection whose shard key has a field outside `_id`. The measurements below precede those queries.
 A delete also causes a scan if its `_id` has been inserted under another shard key before the lookup, which a backlog makes likelier. The lookup probably covers the cases of `RecentInserts` too. We kept that class, because the seeded model has no lookups and checks only it.
 
+We would have refused sharded sources again if either loss had remained. With both fixes, the tester's four scripts pass once each, two on 7.0 and two on 8.0: no insert of 13,872 is missing after 20 deployments, and all 12 duplicates
+stall and then recover. Sharded sources therefore stay enabled.
+
 ## Faults on real clusters
 
 `bench` ran `full-writes.yaml` at about 900 writes/s for 75 s through two mongos, while it crashed the sentinel writer, the stream's leader and the readers, and then paused the writer. The source shards and the config server had three members each.
