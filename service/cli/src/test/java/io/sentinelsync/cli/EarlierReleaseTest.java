@@ -88,9 +88,19 @@ class EarlierReleaseTest {
 
     @Test
     void deploymentFailsIfItsMigrationIsAborted() throws IOException {
+        assertDeploymentFails("\"retiresUnused\": false", "\"retiresUnused\": true");
+    }
+
+    /** The stream serves the deployment's version number, but a further plan shows that it lacks the deployment's rules. */
+    @Test
+    void deploymentFailsIfOtherRulesReplaceItsStagedOnes() throws IOException {
+        assertDeploymentFails("\"method\": \"migration\"", "\"method\": \"staged\"");
+    }
+
+    private void assertDeploymentFails(String recordedText, String replacement) throws IOException {
         String responses = readResource("level-3.json");
-        assertThat(responses).contains("\"retiresUnused\": false");
-        startServer(responses.replace("\"retiresUnused\": false", "\"retiresUnused\": true"));
+        assertThat(responses).contains(recordedText);
+        startServer(responses.replace(recordedText, replacement));
         Path rulesFile = Files.writeString(directory.resolve("rules.yaml"), "");
 
         assertThat(new CommandLine(new RulesCommand())
