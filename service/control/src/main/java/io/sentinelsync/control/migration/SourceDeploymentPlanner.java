@@ -47,8 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans deployments from the documents of the source and the stream's stored rows. Thread-safe. */
 public final class SourceDeploymentPlanner implements DeploymentPlanner {
-    /** Until the fault tests of staging pass, a large change migrates unless this system property is true. */
-    public static final String TEST_PROPERTY = "sentinelsync.test.staging";
 
     /** At 9 s for each GB, this scan takes a fifth of the 2 s that confirmations may wait; see journal/rules-in-place.md. */
     private static final long MAX_SCAN_BYTES = 40 << 20;
@@ -221,18 +219,16 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
     /** Plans a change whose scan of {@code largeCollection} is too large to wait for. */
     private Decision planStaging(
             StreamRecord active, String rulesText, String largeCollection, StreamStatus status, boolean isDryRun) {
-        String cause = "In place, the scan of collection=%s would make confirmations wait for more than about 2 s."
-                .formatted(largeCollection);
-        if (!Boolean.getBoolean(TEST_PROPERTY)) {
-            return decideMigration(cause);
-        }
+
         StreamRules next = createRevision(active, rulesText, true);
         ChangeScope scope = createScope(
                 active.compileRules(active.getLatestRules(), database), active.compileRules(next, database));
         var change = new StagedChange(scope.before().getPlan(), scope.after().getPlan());
         Optional<String> obstacle = findStagingObstacle(active, status).or(change::findObstacle);
         if (obstacle.isPresent()) {
-            return decideMigration("%s It cannot be staged, because %s.".formatted(cause, obstacle.get()));
+            return decideMigration(
+                    "The scan of collection=%s is too large for a change in place. It cannot be staged, because %s."
+                            .formatted(largeCollection, obstacle.get()));
         }
         RevisionLayout layout = RevisionLayout.fromRules(scope.before(), scope.after());
         List<String> collections = scope.collections().stream()

@@ -136,8 +136,9 @@ public final class AdminRoutes {
         // Not a field of the deployment, which a node of an earlier release would ignore and then deploy.
         // POST /admin/rule-sets/:name/plan (`rules deploy --dry-run`): Takes the body of a deployment and changes
         // nothing. Returns `{method, reason, holdReason, estimate}`. `method` is `unchanged`, `first-snapshot`,
-        // `in-place` or `migration`, and `estimate` is null or `{keptTables, addedTables, changedTables,
-        // removedTables, newBuckets: [{rule, tables}], scanBytes, sendBytes}`. See docs/migration.md#the-plan.
+        // `in-place`, `staged` or `migration`, and `estimate` is null or `{keptTables, resentTables, addedTables,
+        // changedTables, removedTables, newBuckets: [{rule, tables}], scanBytes, sendBytes}`.
+        // See docs/migration.md#the-plan.
         router.addRoute(
                 "POST /admin/rule-sets/:name/plan",
                 request -> ruleSets.planDeployment(

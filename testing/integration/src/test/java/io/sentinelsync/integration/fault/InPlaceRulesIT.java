@@ -147,7 +147,7 @@ class InPlaceRulesIT extends FaultClusterFixture {
     }
 
     @Test
-    void plansAdditionToTheLargeBucketsInPlaceAndTheirNarrowingAsMigration() throws IOException {
+    void plansAdditionToTheLargeBucketsInPlaceAndTheirNarrowingAsStaged() throws IOException {
         Path file = directory.resolve("shared.yaml");
 
         Files.writeString(file, CONFIG + formatStream("notes", List.of(SITES, NOTES)));
@@ -157,17 +157,46 @@ class InPlaceRulesIT extends FaultClusterFixture {
 
         Files.writeString(file, CONFIG + formatStream("notes", List.of(SITES, NOTES + " AND content != ''")));
         assertThat(runOnCluster("rules deploy --dry-run " + file))
-                .contains("Plan: migration", "collection=notes", "Clients download all their buckets again.");
+                .contains(
+                        "Plan: staged",
+                        "collections=[notes, sites]",
+                        "New buckets of notes, which clients download in full: notes, sites");
     }
 
     @Test
-    void plansMigrationForTheLargeTableAndForPacedDeployment() throws IOException {
+    void plansStagingForTheLargeTableAndMigrationForPacedDeployment() throws IOException {
         assertThat(runOnCluster("rules deploy --dry-run " + writeRules(NOTES.replace("content", "content, owner"))))
-                .contains("Plan: migration", "collection=notes", "Tables changed: notes")
+                .contains("Plan: staged", "collections=[notes]", "Tables changed: notes")
                 .containsPattern("Estimated bytes: \\d,\\d{3},\\d{3} to scan");
         assertThat(runOnCluster("rules deploy --dry-run --migrate-over 1m " + writeRules(NOTES, SITES)))
                 .contains("Plan: migration", "sets its pace");
         assertThat(cluster.getAdmin().getStatus().path("streams")).hasSize(1);
+    }
+
+    /** {@link StagedRulesIT} has several stream shards, and a rate limit instead of a large collection. */
+    @Test
+    void stagesASyncStreamOnTheLargeTableWithoutSendingAnything() throws IOException {
+        try (SdkClient sdk = startSdkClient()) {
+            List<String> noteOperations = listNoteOperations(sdk);
+            int operationCount = syncClient
+                    .waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join())
+                    .operationCount();
+            Path file = Files.writeString(
+                    directory.resolve("staged.yaml"),
+                    RULES + "  search:\n    query: "
+                            + NOTES.replace(
+                                    "owner = auth.user_id()",
+                                    "owner = subscription.parameter('owner') AND content != ''")
+                            + "\n");
+
+            assertThat(runOnCluster("rules deploy " + file)).contains("Plan: staged", "Started to stage");
+
+            assertThat(syncClient
+                            .waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join())
+                            .operationCount())
+                    .isEqualTo(operationCount);
+            assertThat(listNoteOperations(sdk)).isEqualTo(noteOperations);
+        }
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.sentinelsync.control.migration.SourceDeploymentPlanner;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.CommandResult;
@@ -54,7 +53,7 @@ class StagedRulesIT extends FaultClusterFixture {
 
     @Override
     LocalClusterSettings createSettings(Path clusterDirectory) throws IOException {
-        System.setProperty(SourceDeploymentPlanner.TEST_PROPERTY, "true");
+
         directory = clusterDirectory;
         return super.createSettings(clusterDirectory)
                 .addConfigEditor((index, config) ->
