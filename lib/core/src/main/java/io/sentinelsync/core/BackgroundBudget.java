@@ -15,7 +15,7 @@ import java.util.Map;
  * <p>The rate falls while this node's threads wait for a core or its logs wait for the disk, and otherwise grows. No signal
  * includes the source or another node, because less work on this node would not make those faster. Only work of a fixed size
  * may be charged: work that must keep up with the source's writes would never end at a lower rate than theirs.
- * journal/background-budget.md has the measurements.
+ * journal/cluster/background-budget.md has the measurements.
  */
 public final class BackgroundBudget {
     /** The period at which the node calls {@link #recordDelays} while the budget {@link #isInUse}. */

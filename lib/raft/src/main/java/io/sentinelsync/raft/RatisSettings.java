@@ -11,7 +11,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** The Ratis configuration. journal/raft-transport.md has the measurements behind the sizes. */
+/** The Ratis configuration. journal/cluster/raft-transport.md has the measurements behind the sizes. */
 final class RatisSettings {
     /** Ratis allocates a direct buffer of this size per group, so larger entries are split: see {@link Fragments}. */
     static final SizeInBytes MAX_RECORD_SIZE = SizeInBytes.valueOf(Fragments.MAX_FRAGMENT_BYTES + 4096L);

@@ -55,7 +55,7 @@ class FullFollowerTest {
     @Test
     @ExpectedToFail(
             value =
-                    "The follower refuses the new leader's first entry; see journal/bug-full-follower-blocks-connections.md",
+                    "The follower refuses the new leader's first entry; see journal/bugs/cluster/bug-full-follower-blocks-connections.md",
             withExceptions = AssertionError.class)
     void leaderThatIsElectedWithOnlyFullFollowerBecomesReady() throws IOException {
         try (var group = new TestGroup(directory, 3, network, (index, entry) -> {})) {

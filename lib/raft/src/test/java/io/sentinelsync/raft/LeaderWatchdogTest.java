@@ -63,7 +63,7 @@ class LeaderWatchdogTest {
     /** On saturated disks each member has such a sync at some time, so each new leader hands over too. */
     @Test
     @ExpectedToFail(
-            value = "A long sync looks like a stopped disk; see journal/bug-slow-disks-change-leaders.md",
+            value = "A long sync looks like a stopped disk; see journal/bugs/cluster/bug-slow-disks-change-leaders.md",
             withExceptions = AssertionError.class)
     void keepsLeaderDuringBulkLoadWhileEachSyncTakesTwentyTicks() {
         watchdog.setBulkLoading(true);

@@ -25,7 +25,7 @@ class MissedReplacementTest {
     @Test
     @ExpectedToFail(
             value =
-                    "Members refuse a candidate outside their configuration; see journal/bug-missed-replacement-blocks-election.md",
+                    "Members refuse a candidate outside their configuration; see journal/bugs/cluster/bug-missed-replacement-blocks-election.md",
             withExceptions = AssertionError.class)
     void electsLeaderWithVoteOfMemberThatMissedReplacement() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
@@ -44,7 +44,7 @@ class MissedReplacementTest {
     @Test
     @ExpectedToFail(
             value =
-                    "Members refuse a candidate outside their configuration; see journal/bug-missed-replacement-blocks-election.md",
+                    "Members refuse a candidate outside their configuration; see journal/bugs/cluster/bug-missed-replacement-blocks-election.md",
             withExceptions = AssertionError.class)
     void electsLeaderWhenOnlyAddedMemberHasLatestConfiguration() throws IOException {
         try (var group = new TestGroup(directory, 3)) {

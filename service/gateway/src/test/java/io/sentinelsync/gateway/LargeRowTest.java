@@ -78,7 +78,7 @@ class LargeRowTest {
     @Test
     @ExpectedToFail(
             value =
-                    "A proxy's zero window looks like a stall; see journal/bug-readers-behind-proxy-closed-as-stalled.md",
+                    "A proxy's zero window looks like a stall; see journal/bugs/gateway/bug-readers-behind-proxy-closed-as-stalled.md",
             withExceptions = AssertionError.class)
     void keepsClientBehindProxyWhileTheBudgetIsExhausted() throws Exception {
         try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {

@@ -40,7 +40,8 @@ class IngestSettingsTest {
 
     @Test
     @ExpectedToFail(
-            value = "The spool may use its share of half of the reserve: journal/bug-spool-backlog-stalls-streams.md",
+            value =
+                    "The spool may use its share of half of the reserve: journal/bugs/replication/bug-spool-backlog-stalls-streams.md",
             withExceptions = AssertionError.class)
     void fullSpoolLeavesReserveFreeOnDiskThatIsAlmostLow() {
         recordFullSpool(20, 1200);

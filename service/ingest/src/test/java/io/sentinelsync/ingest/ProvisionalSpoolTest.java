@@ -294,7 +294,8 @@ class ProvisionalSpoolTest {
 
     @Test
     @ExpectedToFail(
-            value = "The marker cannot be read; see journal/bug-reconnection-without-quorum-deletes-spool.md",
+            value =
+                    "The marker cannot be read; see journal/bugs/replication/bug-reconnection-without-quorum-deletes-spool.md",
             withExceptions = AssertionError.class)
     void keepsEventsOfStartWithoutQuorumIfNodeJoinsWhileSourceIsDown() {
         recordEventsWithoutQuorum().close();

@@ -6,7 +6,7 @@ import java.time.Instant;
 /**
  * Converts the time to a counter that no cluster's sentinel exceeds by more than two seconds' worth. It is the only
  * bound on issued checkpoint IDs that survives the loss of both the metadata and the sentinel, so a takeover starts
- * from it. See journal/cluster-identity.md.
+ * from it. See journal/cluster/cluster-identity.md.
  */
 public final class ClockCounter {
     /** A hundred times the default bump rate. A takeover can adopt the resulting counters until the year 2088. */

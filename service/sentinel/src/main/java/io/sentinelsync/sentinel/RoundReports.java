@@ -21,7 +21,7 @@ import java.util.function.BiConsumer;
  * only the latency. Each registration or report allows one wait that times out, so a node that gets no reports is not slowed. Thread-safe.
  */
 public final class RoundReports {
-    /** A stream that waited longer would have been faster with a further round; see journal/rounds.md. */
+    /** A stream that waited longer would have been faster with a further round; see journal/source/rounds.md. */
     private static final Duration MAX_WAIT = Duration.ofMillis(50);
 
     /** At the highest rate of bumps, this covers a stream that lags by 13 s. */

@@ -9,7 +9,7 @@ import java.util.Deque;
  * supplies the samples and their times. Not thread-safe.
  */
 public final class GrowthMeter {
-    /** A load that pauses for this long has ended. journal/reload-wait.md has the pauses of real loads. */
+    /** A load that pauses for this long has ended. journal/replication/reload-wait.md has the pauses of real loads. */
     public static final Duration WINDOW = Duration.ofSeconds(3);
 
     /** Slow samples overstate a rate by up to a factor of 3, and an application's own rate varies too. */

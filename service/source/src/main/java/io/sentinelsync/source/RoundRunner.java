@@ -43,7 +43,10 @@ public final class RoundRunner {
         <T> CompletableFuture<T> applyDeadline(CompletableFuture<T> wait);
     }
 
-    /** A source reads the collections of one query in sequence, so a round divides them among this many; see journal/rounds.md. */
+    /**
+     * A source reads the collections of one query in sequence, so a round divides them among this many; see
+     * journal/source/rounds.md.
+     */
     public static final int PARALLEL_QUERY_COUNT = 8;
 
     private final Multiset<String> overdueCollections = ConcurrentHashMultiset.create();

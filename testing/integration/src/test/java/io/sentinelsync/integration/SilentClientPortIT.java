@@ -30,7 +30,7 @@ class SilentClientPortIT {
 
     @Test
     @ExpectedToFail(
-            value = "The script probes only the admin port; see journal/bug-silent-client-port.md",
+            value = "The script probes only the admin port; see journal/bugs/gateway/bug-silent-client-port.md",
             withExceptions = SocketTimeoutException.class)
     void closesStreamOfNodeWhoseClientPortIsSilent() throws Exception {
         HttpServer adminServer = startServer();

@@ -5,7 +5,8 @@ package io.sentinelsync.cluster.metadata;
  *
  * @param partialCheckpoints whether clients apply buckets of a higher priority before the whole checkpoint has arrived, so that an
  *     urgent row overtakes a large download. It is off by default, because an app then sees tables at different checkpoints, which
- *     weakens P2. Turn it on if slow links carry both, and the app tolerates that. See journal/partial-checkpoints.md
+ *     weakens P2. Turn it on if slow links carry both, and the app tolerates that. See
+ * journal/gateway/partial-checkpoints.md
  */
 public record RuleSetOptions(boolean partialCheckpoints) {
     public static final MetadataTable<RuleSetOptions> TABLE =

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides whether this node is persistently slower than its peers, from the delays with which a timer runs. No I/O or clock.
- * Thread-safe. journal/slow-nodes.md has the measurements behind the limits.
+ * Thread-safe. journal/cluster/slow-nodes.md has the measurements behind the limits.
  *
  * <p>A node is slow only if most of its samples are late while a majority of its peers has almost no late sample. So neither a
  * pause, which is one sample, nor load that delays every node makes a node slow.

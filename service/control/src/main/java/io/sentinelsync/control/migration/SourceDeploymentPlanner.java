@@ -48,7 +48,10 @@ import org.jspecify.annotations.Nullable;
 /** Plans deployments from the documents of the source and the stream's stored rows. Thread-safe. */
 public final class SourceDeploymentPlanner implements DeploymentPlanner {
 
-    /** At 9 s for each GB, this scan takes a fifth of the 2 s that confirmations may wait; see journal/rules-in-place.md. */
+    /**
+     * At 9 s for each GB, this scan takes a fifth of the 2 s that confirmations may wait; see
+     * journal/rules/rules-in-place.md.
+     */
     private static final long MAX_SCAN_BYTES = 40 << 20;
 
     /** A smaller document costs a scan about as much as one of this size. */

@@ -39,7 +39,8 @@ final class LoadConditions {
 
     /**
      * On DocumentDB an answer can wait for its own bump, for the queries of a catalog check, and for a barrier after that check.
-     * journal/health-conditions.md has the measured multiples. deploy/alerts.yaml repeats this value and the next.
+     * journal/cluster/health-conditions.md has the measured multiples. deploy/alerts.yaml repeats this value and the
+     * next.
      */
     private static final int SOURCE_ROUND_TRIP_COUNT = 3;
 

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 
 /**
  * Writes one NDJSON line. Row data is escaped as bytes, without decoding it. Jackson's generator is slower,
- * and needs a buffer of its own; see journal/gateway-checkpoint-cost.md.
+ * and needs a buffer of its own; see journal/gateway/gateway-checkpoint-cost.md.
  */
 final class JsonLineWriter implements DocumentWriter {
     private static final VarHandle LONG_VIEW =

@@ -10,7 +10,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
  * Without this limit their reads would saturate every core, and each step of every confirmation would wait for one.
  *
  * <p>The limit follows the machine's spare capacity. It grows while connects use it up and ticks are punctual, and halves at a late
- * tick, which shows that threads wait for a core. journal/cost-of-reconnections.md has the measurements. Thread-safe.
+ * tick, which shows that threads wait for a core. journal/gateway/cost-of-reconnections.md has the measurements.
+ * Thread-safe.
  */
 public final class ConnectBudget {
     static final int MIN_CONNECTS_PER_CORE_AND_TICK = 1;

@@ -9,7 +9,7 @@ import java.util.Set;
  * Decides when the subscribers of a changed bucket are scheduled. If a write to a bucket that every client reads were sent
  * to all of them at once, it would congest the network, and confirmations would wait for retransmissions. Such a write is
  * therefore spread over up to 3 s. A session that is scheduled for another reason, such as a confirmation, receives it
- * earlier. journal/cost-of-reconnections.md has the measurements.
+ * earlier. journal/gateway/cost-of-reconnections.md has the measurements.
  */
 final class FanOutPacer {
     private static final int MAX_UNPACED_SUBSCRIBERS = 256;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * WebSocket compression (RFC 7692) without context takeover, so that a connection keeps no zlib state. Netty checks the offer and
  * frames the messages. Its deflate handlers are not used, because they would compress each page again for each client, on the event
- * loop that sends confirmations. journal/websocket-compression.md has the measurements.
+ * loop that sends confirmations. journal/gateway/websocket-compression.md has the measurements.
  */
 final class PerMessageDeflate {
     /** A server may add both parameters to any offer. Without client_max_window_bits, the client chooses its window. */

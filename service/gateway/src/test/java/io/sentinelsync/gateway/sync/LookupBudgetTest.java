@@ -78,7 +78,7 @@ class LookupBudgetTest {
 
     @Test
     @ExpectedToFail(
-            value = "Pages in transit are not reserved; see journal/bug-buffers-outside-memory-budget.md",
+            value = "Pages in transit are not reserved; see journal/bugs/storage/bug-buffers-outside-memory-budget.md",
             withExceptions = AssertionError.class)
     void limitsPagesInTransitToBudget() {
         var requestedBytes = new AtomicLong();

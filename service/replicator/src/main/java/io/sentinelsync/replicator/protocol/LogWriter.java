@@ -22,7 +22,7 @@ final class LogWriter {
     /** With this many other entries uncommitted, only size creates another, so a slow log gets fewer and larger entries. */
     private static final int MAX_PIPELINED_CHECKPOINTS = 3;
 
-    /** journal/log-latency.md has the gain and the cost of this size. */
+    /** journal/cluster/log-latency.md has the gain and the cost of this size. */
     private static final int EARLY_ENTRY_BYTES = 64 << 10;
 
     private final Sequencer sequencer;

@@ -9,7 +9,8 @@ import io.sentinelsync.sentinel.SentinelId;
  */
 final class UnservedWork {
     /** An answer's entry commits after all earlier ones, so the work pauses after this many bytes until they have committed.
-     * The source's writes do not count, because they could keep it paused without end. journal/staged-rules.md has the measurements. */
+     * The source's writes do not count, because they could keep it paused without end. journal/rules/staged-rules.md
+     * has the measurements. */
     private static final long BATCH_BYTES = 128 << 10;
 
     /** A sentinel event is no checkpoint if the operations before it have used up its IDs, so half of them are left to writes. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deployment lists the other databases in a comment that it appends to the text, so the resolution follows that text through every
  * rollback, export and restore. Any qualifier that the comment omits denotes {@code source.database}, whatever its name is by now. That
- * includes all qualifiers of the releases before 0.6. See journal/several-databases.md.
+ * includes all qualifiers of the releases before 0.6. See journal/source/several-databases.md.
  */
 final class DatabaseQualifiers {
     private static final String COMMENT_START = "\n# Other databases, as resolved at deployment: ";

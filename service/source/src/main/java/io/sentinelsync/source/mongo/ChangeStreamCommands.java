@@ -143,7 +143,7 @@ final class ChangeStreamCommands {
 
     /**
      * MongoDB would translate a query on a collection's name into one regular expression for each name and prefix, and run
-     * them on every oplog entry. See journal/mongodb-cursor-filter.md.
+     * them on every oplog entry. See journal/source/mongodb-cursor-filter.md.
      */
     private static BsonDocument createNameCondition(
             String namespacePath, @Nullable BsonString ownDatabase, CollectionFilter filter) {

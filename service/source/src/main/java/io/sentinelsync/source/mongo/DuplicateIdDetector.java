@@ -31,7 +31,7 @@ import org.bson.BsonTimestamp;
  * and a delete if it has one under another shard key. Any other document with that {@code _id} has a later event, which corrects its rows.
  *
  * <p>The result depends on the time of the lookup, so two cursors can mark different events. A mark replaces one event, so a stream that
- * replays the other version finds another digest and re-snapshots. See journal/sharded-mongodb.md.
+ * replays the other version finds another digest and re-snapshots. See journal/source/sharded-mongodb.md.
  */
 final class DuplicateIdDetector {
     /** Keeps a query below MongoDB's limit of 16 MiB. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Invariant:</b> a delete is reported if it arrives after the insert of a document with the same {@code _id} that was inserted
  * later and still exists. A report can be a false positive, which costs a scan. What is kept for an interval depends on no event
- * before that interval, so a cursor that resumes at {@link #findOldestStart} reports the same deletes. See journal/sharded-mongodb.md.
+ * before that interval, so a cursor that resumes at {@link #findOldestStart} reports the same deletes. See
+ * journal/source/sharded-mongodb.md.
  */
 final class RecentInserts {
     /** Estimates of the memory for an insert and for an empty interval. */

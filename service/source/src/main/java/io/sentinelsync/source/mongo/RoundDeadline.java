@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Ends the wait for a read of one round once a later command has overtaken it, as when its collection is locked. While the whole source
- * stalls, the bump would wait too, and giving up would only add further reads and bumps after the stall; see journal/rounds.md.
+ * stalls, the bump would wait too, and giving up would only add further reads and bumps after the stall; see
+ * journal/source/rounds.md.
  *
  * <p>Invariant: a deadline decides only the latency, because a round omits the expectations of a read that it has not awaited. Thread-safe.
  */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardedEventReader implements RawEventReader {
     /**
      * Mongos learns that a source shard has nothing before an event only from that source shard's empty reply, which takes this
-     * long. See journal/sharded-mongodb.md.
+     * long. See journal/source/sharded-mongodb.md.
      */
     static final Duration AWAIT_TIME = Duration.ofMillis(5);
 

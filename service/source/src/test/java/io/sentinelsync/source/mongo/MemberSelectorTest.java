@@ -84,7 +84,8 @@ class MemberSelectorTest {
 
     @Test
     @ExpectedToFail(
-            value = "The wait starts at the first refusal; see journal/bug-resynced-member-lacks-post-images.md",
+            value =
+                    "The wait starts at the first refusal; see journal/bugs/source/bug-resynced-member-lacks-post-images.md",
             withExceptions = AssertionError.class)
     void losesPositionWithoutWaitForSecondaryThatStoppedReplicatingEarlier() {
         long startNanos = System.nanoTime() - HOURS.toNanos(1);

@@ -82,7 +82,7 @@ class FeedFollowerTest {
     @Test
     @ExpectedToFail(
             value =
-                    "Storage stops at the same free space as the log; see journal/bug-full-disks-leave-one-storage-copy.md",
+                    "Storage stops at the same free space as the log; see journal/bugs/storage/bug-full-disks-leave-one-storage-copy.md",
             withExceptions = AssertionError.class)
     void appliesCheckpointThatWasCommittedBeforeDiskFilled(@TempDir Path directory) throws InterruptedException {
         var diskBudget = new DiskBudget();

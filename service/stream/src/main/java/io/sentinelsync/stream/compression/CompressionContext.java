@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * <p>Zstandard probes a dictionary's hash table at every byte of a row, and a stream's thread compresses only a few rows
  * before it waits again, so most probes miss the processor's cache. A dictionary that contexts share has a table of 64
  * KiB, which the Java binding cannot configure. A context that loads the dictionary itself can choose a smaller table.
- * journal/event-to-disk.md has the measurements.
+ * journal/measurements/event-to-disk.md has the measurements.
  */
 final class CompressionContext {
     static final int COMPRESSION_LEVEL = 1;

@@ -88,7 +88,8 @@ class BucketSubscriptionTest {
 
     @Test
     @ExpectedToFail(
-            value = "The window is fixed for each stream; see journal/bug-buffers-outside-memory-budget.md",
+            value =
+                    "The window is fixed for each stream; see journal/bugs/storage/bug-buffers-outside-memory-budget.md",
             withExceptions = AssertionError.class)
     void limitsUnconsumedBytesOfTwelveStreamsToFeedBudgetOfSmallHeap() {
         long maxBytesPerStream = MemoryBudget.FEEDS.computeBytes(512L << 20) / 12;

@@ -266,7 +266,8 @@ class FeedTest {
 
     @Test
     @ExpectedToFail(
-            value = "The sole voter looks like an old founder; see journal/bug-gateway-follows-old-founder.md",
+            value =
+                    "The sole voter looks like an old founder; see journal/bugs/gateway/bug-gateway-follows-old-founder.md",
             withExceptions = CompletionException.class)
     void readsHeadFromSoleVoterWhoseJoiningMemberNeverAnswered() {
         members.get(0).rpc.close();

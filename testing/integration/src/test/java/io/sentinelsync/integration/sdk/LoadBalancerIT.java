@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LoadBalancerIT {
-    /** The logged delays are those of journal/failover.md. The SDK's default is 5000. */
+    /** The logged delays are those of journal/gateway/failover.md. The SDK's default is 5000. */
     private static final int RETRY_DELAY_MILLIS = Integer.getInteger("retryDelayMs", 200);
 
     /** Longer than the test, so that a single error or close by the server fails it. */

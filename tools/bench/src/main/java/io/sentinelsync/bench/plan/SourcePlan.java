@@ -34,7 +34,8 @@ record SourcePlan(
 
     /**
      * By default WiredTiger evicts once 5% of its cache is dirty, so scattered updates rewrite a page for nearly every
-     * write. With these percentages, pages stay dirty until the checkpoint. See journal/mongodb-at-peak.md.
+     * write. With these percentages, pages stay dirty until the checkpoint. See
+     * journal/measurements/mongodb-at-peak.md.
      */
     private static final String EVICTION_SETTINGS =
             "eviction_dirty_target=60,eviction_dirty_trigger=75,eviction_updates_target=30,eviction_updates_trigger=40";

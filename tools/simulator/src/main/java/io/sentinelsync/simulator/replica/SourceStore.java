@@ -237,7 +237,7 @@ final class SourceStore implements AutoCloseable {
         rocks.close();
     }
 
-    /** Every write reads its document first; see journal/simulator.md. */
+    /** Every write reads its document first; see journal/testing/simulator.md. */
     private static void tuneForPointReads(ColumnFamilyOptions options) {
         options.setCompressionType(CompressionType.NO_COMPRESSION);
         options.setMemtablePrefixBloomSizeRatio(0.01).setMemtableWholeKeyFiltering(true);
