@@ -138,7 +138,24 @@ A batch with inserts or deletes costs one query of `config.collections`, and one
 A delete also causes a scan if its `_id` has been inserted under another shard key before the lookup, which a backlog makes likelier. The lookup probably covers the cases of `RecentInserts` too. We kept that class, because the seeded model has no lookups and checks only it.
 
 We would have refused sharded sources again if either loss had remained. With both fixes, the tester's four scripts pass once each, two on 7.0 and two on 8.0: no insert of 13,872 is missing after 20 deployments, and all 12 duplicates
-stall and then recover. Sharded sources therefore stay enabled.
+stall and then recover.
+
+## Why sharded sources are still refused
+
+A third model tester checked those fixes, and repeated two further wrong results on real processes. Both need an `_id` that two source shards have at once.
+
+| Trigger | Result | Cause |
+|---|---|---|
+| One transaction inserts an `_id` that another source shard has, and then updates its shard key | No stall, and the other document's rows disappear: 3 of 3 | `ShardKeyChanges` turns the events into a replacement, which `DuplicateIdDetector` does not look up |
+| The readers lag. The application inserts a duplicate, deletes the first document, requests a checkpoint, and moves the second to the first one's shard key | The answer lacks the row until a later checkpoint: 2 of 4 | The lookup reads the present, and not the event's time |
+
+It also found that a transaction which deletes and inserts over 65,536 IDs again causes a visible re-snapshot, even in an unsharded collection.
+
+Three checks in a row have found such faults, and the cause is the same: a stream identifies a document by `_id` alone. So the test property is back. The options, none of them built:
+
+- Accept only collections that are unsharded or whose shard key is `_id`. MongoDB then enforces uniqueness, and three mechanisms could go. It refuses the usual shard keys, and must notice a later `shardCollection`.
+- Look up at the event's cluster time, and scan the collection if MongoDB no longer has that snapshot. All cursors would then agree within its five minutes of history.
+- Make the shard key part of a document's identity. That changes the index's format and the order of scans.
 
 ## Faults on real clusters
 

@@ -4,6 +4,12 @@ import java.nio.file.Path;
 
 /** What the adapter needs from its process to replicate a sharded MongoDB. No method blocks. */
 public interface ShardedSourceHost {
+    /**
+     * The system property without which every process refuses a sharded MongoDB. It is off because an {@code _id} that two source
+     * shards have at once can still cause a wrong answer. Remove it once that is fixed; see journal/source/sharded-mongodb.md.
+     */
+    String TEST_PROPERTY = "sentinelsync.test.shardedSource";
+
     /** For a process that is no node of a cluster, such as {@code doctor}. */
     ShardedSourceHost STANDALONE = new ShardedSourceHost() {
         @Override

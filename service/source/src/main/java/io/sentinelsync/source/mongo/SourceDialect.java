@@ -51,6 +51,9 @@ enum SourceDialect {
             return DOCUMENTDB;
         }
         if (new BsonString("isdbgrid").equals(hello.get("msg"))) {
+            if (!Boolean.getBoolean(ShardedSourceHost.TEST_PROPERTY)) {
+                throw createShardedError();
+            }
             int routerVersion = hello.getNumber("maxWireVersion").intValue();
             if (routerVersion < MONGODB_7_WIRE_VERSION) {
                 throw new SourceException(
@@ -79,8 +82,8 @@ enum SourceDialect {
     static SourceException createShardedError() {
         return new SourceException(
                 SourceError.SOURCE_SHARDED,
-                "The DocumentDB source is sharded. Its change stream does not keep the order of writes on different shards, so a"
+                "The source is sharded. Its change stream does not keep the order of writes on different shards, so a"
                         + " checkpoint could be answered early.",
-                "use MongoDB or an Azure DocumentDB cluster with one shard.");
+                "use a MongoDB replica set or an Azure DocumentDB cluster with one shard.");
     }
 }

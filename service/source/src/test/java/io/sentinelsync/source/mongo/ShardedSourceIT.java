@@ -265,15 +265,17 @@ class ShardedSourceIT {
     @Test
     void readsSecondariesIfUriPrefersThem() {
         var settings = new SourceSettings(uri + "&readPreference=secondaryPreferred", database, Duration.ofSeconds(20));
+        // All cursors are on the database admin, where those of earlier tests can remain.
+        var stream = new ShardId(0xabd);
         try (MongoSource reader = MongoSource.connect(settings);
-                ChangeCursor cursor = reader.openSharedCursor(STREAM, 0, FILTER, null)) {
+                ChangeCursor cursor = reader.openSharedCursor(stream, 0, FILTER, null)) {
             fetchThroughNewBump(cursor);
             orders.insertOne(parseOrder("{_id: 1, region: 1}"));
             orders.updateOne(parseOrder("{_id: 1, region: 1}"), parseOrder("{$set: {isDone: true}}"));
 
             assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*WWS+");
             assertThat(cluster.getMembers("shard1"))
-                    .map(member -> member.hasCursor(PinnedSession.ADMIN_DATABASE, STREAM))
+                    .map(member -> member.hasCursor(PinnedSession.ADMIN_DATABASE, stream))
                     .containsExactly(false, true);
         }
     }
