@@ -83,13 +83,14 @@ class SeveralDatabasesIT {
         sharded.runAdminCommand("{enableSharding: 'erp', primaryShard: 'shard1'}");
 
         runScenario(sharded.createServiceUser(APP), () -> {
-            for (String role :
-                    List.of("{role: 'read', db: 'erp'}, {role: 'dbAdmin', db: 'erp'}", "'readAnyDatabase'")) {
-                assertThatThrownBy(() -> cluster.deployAndWait(FieldOpsExample.readRules() + ERP_STREAM))
-                        .hasMessageContaining("readAnyDatabase");
-                // Another mongos would apply the grant only after it has refreshed its cache of users.
-                sharded.getRouters().get(1).runAdminCommand("{grantRolesToUser: 'app', roles: [%s]}".formatted(role));
-            }
+            // The role of a sharded source already covers every database's change stream, but not its listing.
+            assertThatThrownBy(() -> cluster.deployAndWait(FieldOpsExample.readRules() + ERP_STREAM))
+                    .hasMessageContaining("readAnyDatabase");
+            // Another mongos would apply the grant only after it has refreshed its cache of users.
+            sharded.getRouters()
+                    .get(1)
+                    .runAdminCommand(
+                            "{grantRolesToUser: 'app', roles: [{role: 'dbAdmin', db: 'erp'}, 'readAnyDatabase']}");
         });
     }
 
