@@ -46,3 +46,10 @@ The time is from the fault to the first commit of another leader. Each variant h
 
 `cancelCalls` looked removable after this table, because `ElectionTimer` prevents nearly all split votes. Its row above comes from 30 further trials for each variant, in
 which both followers campaigned in the same tick.
+
+## An append that never completed
+
+`RandomFaultTest` failed once on a loaded machine, because one append neither succeeded nor failed. Its log showed that Ratis's state machine updater had ended with `available = -4 < 0`, while its leader was stepping down.
+The stack shows that `PendingRequests` had removed the request from its map and then failed to release its permit, presumably because the step-down had just closed that semaphore. Nothing then completes the request.
+
+`LeaderOperations` now fails every request that is still pending when the server has stopped. The race has no deterministic test, so this fix was not seen to make a failing run pass.

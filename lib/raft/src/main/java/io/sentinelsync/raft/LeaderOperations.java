@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,7 @@ final class LeaderOperations {
     private final AtomicLong callSequence = new AtomicLong();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final AtomicInteger pendingCount = new AtomicInteger();
+    private final Map<Long, CompletableFuture<RaftClientReply>> pendingRepliesByCallId = new ConcurrentHashMap<>();
     private final AtomicBoolean transferring = new AtomicBoolean();
     private final CoalescedRead<Long> noOps = new CoalescedRead<>(this::appendNoOp);
     private final CoalescedRead<Boolean> heartbeatRounds = new CoalescedRead<>(this::confirmTerm);
@@ -111,6 +113,11 @@ final class LeaderOperations {
             pendingBytes.addAndGet(-length);
             pendingCount.decrementAndGet();
         }));
+    }
+
+    /** Call it once the server has stopped. Ratis can lose a request that it applies while it steps down. */
+    void failPendingRecords() {
+        pendingRepliesByCallId.values().forEach(reply -> reply.completeExceptionally(createNotLeaderError(null)));
     }
 
     /** Commits a record, because Ratis's own linearizable read can skip the quorum check on a deposed leader. */
@@ -330,7 +337,13 @@ final class LeaderOperations {
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {
-            return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+            CompletableFuture<RaftClientReply> reply =
+                    ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+            long callId = request.getCallId();
+            pendingRepliesByCallId.put(callId, reply);
+            Futures.onCompletion(
+                    reply, (value, failure) -> pendingRepliesByCallId.keySet().remove(callId));
+            return reply;
         } catch (IOException | RuntimeException e) {
             return failedFuture(e);
         }
