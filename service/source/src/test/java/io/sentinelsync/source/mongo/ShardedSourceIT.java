@@ -65,6 +65,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The adapter on one sharded MongoDB, with a new database per test. The sentinel is on shard0, and {@code region: 1} on shard1. */
 class ShardedSourceIT {
@@ -353,6 +354,45 @@ class ShardedSourceIT {
                     .filteredOn(ChangeEvent.Discontinuity.class::isInstance)
                     .map(event -> ((ChangeEvent.Discontinuity) event).collections())
                     .containsOnly(List.of("orders"));
+        }
+    }
+
+    /** An update that moves the inserted document to a third source shard has the same three events. */
+    @Test
+    @ExpectedToFail(value = "DuplicateIdDetector does not look up a replacement", withExceptions = AssertionError.class)
+    void requestsScanIfTransactionInsertsDuplicateIdAndChangesItsShardKey() {
+        orders.insertOne(parseOrder("{_id: 1, region: 0}"));
+        try (ChangeCursor cursor = openCursorAtSentinel();
+                ClientSession session = cluster.getApplication().startSession()) {
+            session.withTransaction(() -> {
+                orders.insertOne(session, parseOrder("{_id: 1, region: 1}"));
+                orders.deleteOne(session, parseOrder("{_id: 1, region: 1}"));
+                return orders.insertOne(session, parseOrder("{_id: 1, region: 2}"));
+            });
+
+            assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*DS+");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "DuplicateIdDetector reads the present", withExceptions = AssertionError.class)
+    void requestsScanForDuplicateIdThatEndedBeforeCursorReadsIt() {
+        orders.insertOne(parseOrder("{_id: 1, region: 0}"));
+        ResumeToken token;
+        try (ChangeCursor cursor = openCursorAtSentinel()) {
+            token = Iterables.getLast(listTokens(fetchThroughNewBump(cursor)));
+            orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+            // RecentInserts no longer has the insert after these bumps.
+            for (int count = 0; count < 4; count++) {
+                fetchThroughNewBump(cursor);
+            }
+        }
+        orders.deleteOne(parseOrder("{_id: 1, region: 0}"));
+        bumpSentinel();
+        orders.updateOne(parseOrder("{_id: 1, region: 1}"), parseOrder("{$set: {region: 0}}"));
+
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
+            assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*DS+DS+WS+");
         }
     }
 
