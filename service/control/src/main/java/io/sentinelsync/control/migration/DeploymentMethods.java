@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Streams;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
@@ -50,6 +51,11 @@ final class DeploymentMethods {
                 reason += " The deployment discards the staged version %d."
                         .formatted(staging.rules().version());
             }
+            if (state.candidate() != null
+                    && !request.manual()
+                    && RulesHold.findActive(metadata, name).isPresent()) {
+                reason += " The deployment routes every user to it, because the rule set is held after a restore.";
+            }
             TokenPolicy policy = selectPolicy(state, request);
             checkHistoryHidden(metadata, state, existing.get(), policy);
             if (!policy.equals(state.tokenPolicy())) {
@@ -88,6 +94,8 @@ final class DeploymentMethods {
     Decision decideMethod(
             MetadataView metadata, RuleSetState state, DeployRequest request, SyncRules rules, boolean isDryRun) {
         StreamRules.Staging staging = state.active().getLatestRules().staging();
+        boolean isStaged = staging != null
+                && computeFingerprint(state.getName(), staging.rules().text()).equals(rules.getFingerprint());
         String reason;
         Integer shardCount = request.shardCount();
         if (shardCount != null && shardCount != state.active().shardCount()) {
@@ -104,8 +112,10 @@ final class DeploymentMethods {
                     "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
         } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
             reason = "The stream has lost data.";
-        } else if (staging != null
-                && computeFingerprint(state.getName(), staging.rules().text()).equals(rules.getFingerprint())) {
+        } else if (isStaged && RulesHold.findActive(metadata, state.getName()).isPresent()) {
+            // MigrationController does not switch a held rule set, and only the switch would end the hold.
+            reason = "The staging of these rules cannot continue, because the rule set is held after a restore.";
+        } else if (staging != null && isStaged) {
             RulesHistory.HeldRules held = request.acceptRowLoss() ? null : state.getHeldRules();
             return new Decision(
                     new DeploymentPlan(

@@ -442,9 +442,11 @@ public final class RuleSets {
                         return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
                     }
                     DeploymentMethods.checkHistoryHidden(metadataView, current.get(), stream, policy);
-                    RuleSetState state = existing.isPresent()
-                            ? keepStream(current.get(), deployment)
-                            : addDeployment(current.get(), deployment);
+                    RuleSetState base = RulesHold.findActive(metadataView, name).isPresent()
+                            ? RestoredMigrations.redirectMigration(current.get(), deployment)
+                            : current.get();
+                    RuleSetState state =
+                            existing.isPresent() ? keepStream(base, deployment) : addDeployment(base, deployment);
 
                     return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
                 });
