@@ -140,7 +140,7 @@ A delete also causes a scan if its `_id` has been inserted under another shard k
 We would have refused sharded sources again if either loss had remained. With both fixes, the tester's four scripts pass once each, two on 7.0 and two on 8.0: no insert of 13,872 is missing after 20 deployments, and all 12 duplicates
 stall and then recover.
 
-## Why sharded sources are still refused
+## Faults of a lookup at the present
 
 A third model tester checked those fixes, and repeated two further wrong results on real processes. Both need an `_id` that two source shards have at once.
 
@@ -151,11 +151,42 @@ A third model tester checked those fixes, and repeated two further wrong results
 
 It also found that a transaction which deletes and inserts over 65,536 IDs again causes a visible re-snapshot, even in an unsharded collection.
 
-Three checks in a row have found such faults, and the cause is the same: a stream identifies a document by `_id` alone. So the test property is back. The options, none of them built:
+Three checks in a row have found such faults, and the cause is the same: a stream identifies a document by `_id` alone. So the test property came back. The options were:
 
 - Accept only collections that are unsharded or whose shard key is `_id`. MongoDB then enforces uniqueness, and three mechanisms could go. It refuses the usual shard keys, and must notice a later `shardCollection`.
 - Look up at the event's cluster time, and scan the collection if MongoDB no longer has that snapshot. All cursors would then agree within its five minutes of history.
 - Make the shard key part of a document's identity. That changes the index's format and the order of scans.
+
+## A lookup at the write's position
+
+We chose the second option. The first refuses nearly every real sharded collection, and the third changes a stored format. Both faults first became tests in `ShardedSourceIT`, which delivered the duplicate's writes without a mark.
+Their common cause was that the detector asked about the wrong set of events at the wrong time. [The adapter's notes](../../service/source/README.md#duplicate-ids) have the new invariant and its argument.
+
+| Variant | Verdict |
+|---|---|
+| A snapshot read for each event | Exact, but a query on all source shards for each insert and delete |
+| A snapshot at each sentinel event, compared with the interval's result | That snapshot also has the transactions that have committed and are not logged yet. They would hide a duplicate, and look like one |
+| A snapshot before the batch, and a count of inserts and deletes | Needs no shard keys, but counts the insert of a prepared transaction twice, because its commit precedes its event |
+| **A snapshot before the batch, and a replay of the batch on the set of document keys** | Chosen: the replay is idempotent, and the queries for a batch stay constant in number |
+
+Every case in which the source cannot answer is a mark: an expired snapshot, a removed source shard, a shard key that is newer than the write, and a collection that was dropped or renamed before or during the lookup.
+The price is a scan of each collection with a shard key other than `_id` after an outage of over five minutes, which we had rejected before. `minSnapshotHistoryWindowInSeconds` extends that time.
+
+`ShardKeyChanges` now keeps what the detector needs. Its merged write lists the keys that the transaction has removed. It is an insert if the transaction has added a document, and there is none if the transaction has deleted only its own inserts.
+
+The seeded model had no duplicates and no snapshots, which is why only testers had found these faults. It now has both, and `DuplicateIdDetectorTest` checks a replica with a row filter at each sentinel event. That found two errors in our argument.
+Each let a duplicate pass a checkpoint without a stall:
+
+| Error | Failing runs | Correction |
+|---|---|---|
+| A move is delivered at its insert. Another write can insert under the old key before that, and the replay removed that document's key | 13 of 600, which include the second error | A removed key has the time of its delete, and removes only an older document |
+| A transaction's later events move before a sentinel event. A snapshot at their own time follows that checkpoint, and can lack a duplicate that was deleted in between | 7 of 1,200 | Such an event is looked up at the sentinel event's time |
+
+With both corrections, 2,000 runs of 1,000 seeds pass, half of them with a quarter of the snapshots missing. With a lookup at a later time, the check fails within ten seeds.
+`RecentInserts` stays: the snapshot can lack a document whose delete is still to arrive, and that class marks the delete.
+
+A batch with a write to a sharded collection costs one query of `config.collections`. With inserts or deletes, it costs one snapshot read for each such collection, and a second query of `config.collections`. We have not measured that cost.
+A replica set runs none of this code. The re-snapshot after a transaction that deletes and inserts over 65,536 IDs remains. The test property stays until an independent check has passed.
 
 ## Faults on real clusters
 

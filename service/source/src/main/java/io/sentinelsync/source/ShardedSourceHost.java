@@ -5,8 +5,8 @@ import java.nio.file.Path;
 /** What the adapter needs from its process to replicate a sharded MongoDB. No method blocks. */
 public interface ShardedSourceHost {
     /**
-     * The system property without which every process refuses a sharded MongoDB. It is off because an {@code _id} that two source
-     * shards have at once can still cause a wrong answer. Remove it once that is fixed; see journal/source/sharded-mongodb.md.
+     * The system property without which every process refuses a sharded MongoDB. It is off because the handling of an {@code _id}
+     * that two source shards have at once has not passed an independent check. Remove it then; see journal/source/sharded-mongodb.md.
      */
     String TEST_PROPERTY = "sentinelsync.test.shardedSource";
 

@@ -35,6 +35,7 @@ final class ChangeEventParser {
         DELETE,
         REORDERED,
         DUPLICATE_ID,
+        UNVERIFIED_ID,
         OTHER
     }
 
@@ -75,6 +76,12 @@ final class ChangeEventParser {
             return createDiscontinuity(
                     event, "An inserted or deleted _id has another document under a different shard key");
         }
+        if (effect == Effect.UNVERIFIED_ID) {
+            return createDiscontinuity(
+                    event,
+                    "The source cannot show that an _id was unique at the time of a write. The write is older than"
+                            + " minSnapshotHistoryWindowInSeconds or than the collection's shard key, or no query can name its _id");
+        }
         if (effect == Effect.OTHER || token == null || namespace == null || documentKey == null) {
             return createDiscontinuity(event, "The source reported an event that is not a document write");
         }
@@ -112,6 +119,9 @@ final class ChangeEventParser {
         }
         if (operationType.hasString(ShardEvent.DUPLICATE_ID)) {
             return Effect.DUPLICATE_ID;
+        }
+        if (operationType.hasString(ShardEvent.UNVERIFIED_ID)) {
+            return Effect.UNVERIFIED_ID;
         }
         return operationType.hasString(ShardEvent.REORDERED_INSERT)
                         || operationType.hasString(ShardEvent.REORDERED_DELETE)

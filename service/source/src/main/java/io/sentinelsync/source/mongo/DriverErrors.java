@@ -50,6 +50,9 @@ final class DriverErrors {
     private static final Set<Integer> TRANSIENT_CODES =
             Set.of(6, 7, MAX_TIME_EXPIRED, 89, 91, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436);
 
+    /** ShardNotFound, SnapshotTooOld, SnapshotUnavailable, StaleChunkHistory and MigrationConflict. */
+    private static final Set<Integer> MISSING_SNAPSHOT_CODES = Set.of(70, 239, 246, 250, 272);
+
     private static final int MAX_DETAIL_LENGTH = 600;
 
     private static final String OUTAGE_REMEDY =
@@ -145,6 +148,11 @@ final class DriverErrors {
     static boolean isRefusal(SourceException error) {
         return error.getCause() instanceof MongoCommandException cause
                 && !TRANSIENT_CODES.contains(cause.getErrorCode());
+    }
+
+    /** Returns whether a sharded source can no longer read at the {@code atClusterTime} of the command. */
+    static boolean isMissingSnapshot(SourceException error) {
+        return MISSING_SNAPSHOT_CODES.stream().anyMatch(code -> hasServerCode(error, code));
     }
 
     /** Returns whether the connection has no user, as after dropUser. A missing privilege has the same code. */

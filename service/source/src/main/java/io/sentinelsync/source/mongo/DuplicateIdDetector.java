@@ -3,180 +3,174 @@ package io.sentinelsync.source.mongo;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.mongo.DocumentKeyLookup.ShardKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.bson.BsonArray;
-import org.bson.BsonDocument;
-import org.bson.BsonInt32;
-import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up the {@code _id} of each insert and delete in a sharded collection. MongoDB enforces its uniqueness only within a source
- * shard, and streams identify a document by {@code _id} alone, so the delete of one duplicate would remove the rows of the other. No stream
- * can notice that by itself, because its index lacks the documents that its rules exclude and those of other stream shards.
+ * Marks the writes that concern a duplicate {@code _id}. MongoDB enforces its uniqueness only within a source shard, and streams
+ * identify a document by {@code _id} alone, so the delete of one duplicate would remove the rows of the other. No stream can notice that
+ * by itself, because its index lacks the documents that its rules exclude and those of other stream shards.
  *
- * <p><b>Invariant:</b> an insert is {@linkplain ShardEvent#DUPLICATE_ID marked} if its {@code _id} has several documents at the lookup,
- * and a delete if it has one under another shard key. Any other document with that {@code _id} has a later event, which corrects its rows.
+ * <p><b>Invariant:</b> a write that {@linkplain ShardEvent#changesPlacement adds or removes a document on a source shard} is delivered
+ * unmarked only if no other document has its {@code _id} at that position of the sequence, except one whose delete has already committed.
+ * That delete is marked when it arrives; see {@link TransactionAssembler}.
  *
- * <p>The result depends on the time of the lookup, so two cursors can mark different events. A mark replaces one event, so a stream that
- * replays the other version finds another digest and re-snapshots. See journal/source/sharded-mongodb.md.
+ * <p>For each batch, it reads the document keys from the snapshot at the lowest {@linkplain ShardEvent#readPositionTime time} of the relevant events, and replays those events
+ * on them. Every write of an earlier batch has committed by that time. The events of one document key are in order, so replaying one
+ * that the snapshot already contains is idempotent. Nothing that happens after the batch can hide a duplicate: without that snapshot, or if
+ * the collection has changed its shard key since, the writes are {@linkplain ShardEvent#UNVERIFIED_ID marked too}.
+ *
+ * <p>Two cursors can therefore mark different events. A mark replaces one event, so a stream that replays the other version finds
+ * another digest and re-snapshots. See journal/source/sharded-mongodb.md.
  */
 final class DuplicateIdDetector {
-    /** Keeps a query below MongoDB's limit of 16 MiB. */
-    private static final int MAX_QUERY_KEY_BYTES = 1 << 20;
+    /** A document write and its index in the batch. */
+    private record Write(int index, ShardEvent event, DocumentKey id) {}
 
-    private static final String ID_FIELD = "_id";
+    private final DocumentKeyLookup lookup;
 
-    private final Supplier<PinnedSession> sessionFactory;
-
-    DuplicateIdDetector(Supplier<PinnedSession> sessionFactory) {
-        this.sessionFactory = sessionFactory;
+    DuplicateIdDetector(DocumentKeyLookup lookup) {
+        this.lookup = lookup;
     }
 
-    /** Returns {@code rawEvents} with the marks. It sends no command unless they have an insert or a delete. */
+    /** Takes the next events of a {@link TransactionAssembler}, and returns them with the marks. */
     List<Bytes> markEvents(List<Bytes> rawEvents) {
-        List<ShardEvent> events = rawEvents.stream().map(ShardEvent::parse).toList();
-        ListMultimap<String, Integer> indexesByCollection = ArrayListMultimap.create();
-        for (int index = 0; index < events.size(); index++) {
-            ShardEvent event = events.get(index);
-            if ((event.isInsert() || event.isDelete()) && !event.isReordered()) {
-                indexesByCollection.put(event.collection().toUtf8(), index);
+        ListMultimap<String, Write> writesByCollection = ArrayListMultimap.create();
+        for (int index = 0; index < rawEvents.size(); index++) {
+            ShardEvent event = ShardEvent.parse(rawEvents.get(index));
+            if (event.documentKey() != null) {
+                writesByCollection.put(event.collection().toUtf8(), new Write(index, event, event.getId()));
             }
         }
-        indexesByCollection.removeAll(SentinelStore.COLLECTION);
-        if (indexesByCollection.isEmpty()) {
+        writesByCollection.removeAll(SentinelStore.COLLECTION);
+        if (writesByCollection.values().stream()
+                .noneMatch(write ->
+                        write.event().changesPlacement() || write.event().hasShardKey())) {
             return rawEvents;
         }
-        // Mongos delivers an event only after every source shard has passed its time, so this read concern adds no
-        // wait.
-        BsonTimestamp lastTime = Collections.max(indexesByCollection.values().stream()
-                .map(index -> events.get(index).readClusterTime())
-                .toList());
-        var readConcern = new BsonDocument("level", new BsonString("majority")).append("afterClusterTime", lastTime);
+        BsonTimestamp lastTime = Collections.max(listTimes(List.copyOf(writesByCollection.values())));
+        Map<String, ShardKey> shardKeys = lookup.readShardKeys(writesByCollection.keySet(), lastTime);
         List<Bytes> markedEvents = new ArrayList<>(rawEvents);
-        try (PinnedSession session = sessionFactory.get()) {
-            readKeyPaths(session, indexesByCollection.keySet(), readConcern).forEach((collection, keyPaths) -> {
-                List<Integer> indexes = indexesByCollection.get(collection);
-                Set<DocumentKey> ids =
-                        indexes.stream().map(index -> events.get(index).getId()).collect(Collectors.toSet());
-                ListMultimap<DocumentKey, Map<String, DocumentKey>> storedKeys =
-                        readStoredKeys(session, collection, ids, keyPaths, readConcern);
-                for (int index : indexes) {
-                    ShardEvent event = events.get(index);
-                    if (hasDuplicate(event, storedKeys.get(event.getId()))) {
-                        markedEvents.set(index, event.replaceOperation(ShardEvent.DUPLICATE_ID));
-                    }
+        Map<String, List<Write>> verifiedWrites = new HashMap<>();
+        for (String collection : writesByCollection.keySet()) {
+            List<Write> writes = writesByCollection.get(collection);
+            if (checkCollection(collection, shardKeys.get(collection), writes, markedEvents)) {
+                verifiedWrites.put(collection, writes);
+            }
+        }
+        if (!verifiedWrites.isEmpty()) {
+            // After a drop, mongos would send the snapshot read to the database's primary shard only.
+            Map<String, ShardKey> laterKeys = lookup.readShardKeys(verifiedWrites.keySet(), lastTime);
+            verifiedWrites.forEach((collection, writes) -> {
+                if (!Objects.equals(shardKeys.get(collection), laterKeys.get(collection))) {
+                    markUnverified(writes, markedEvents);
                 }
             });
         }
         return markedEvents;
     }
 
-    private static boolean hasDuplicate(ShardEvent event, List<Map<String, DocumentKey>> storedKeys) {
-        if (event.isInsert()) {
-            return storedKeys.size() > 1;
+    /** Sets the marks of {@code writes} in {@code markedEvents}, and returns whether they rely on a snapshot read. */
+    private boolean checkCollection(
+            String collection, @Nullable ShardKey shardKey, List<Write> writes, List<Bytes> markedEvents) {
+        if (shardKey == null) {
+            // The collection of a write with a shard key has been dropped or renamed since. All documents without one
+            // were on the same source shard.
+            writes.stream()
+                    .filter(write -> write.event().hasShardKey())
+                    .forEach(write -> markWrite(write, ShardEvent.UNVERIFIED_ID, markedEvents));
+            return false;
         }
-        return !CollectionScanner.isExpressible(event.getId())
-                || storedKeys.stream().anyMatch(key -> !key.equals(event.readDocumentKey()));
+        Set<DocumentKey> ids = writes.stream()
+                .filter(write -> write.event().changesPlacement())
+                .map(Write::id)
+                .collect(Collectors.toSet());
+        if (ids.isEmpty()) {
+            return false;
+        }
+        List<Write> relevantWrites =
+                writes.stream().filter(write -> ids.contains(write.id())).toList();
+        BsonTimestamp firstTime = Collections.min(listTimes(relevantWrites));
+        boolean hadShardKey = shardKey.startTime().compareTo(firstTime) < 0;
+        if (hadShardKey && shardKey.enforcesUniqueId()) {
+            return false;
+        }
+        Optional<ListMultimap<DocumentKey, Map<String, DocumentKey>>> storedKeys =
+                hadShardKey ? lookup.readDocumentKeys(collection, ids, shardKey.paths(), firstTime) : Optional.empty();
+        storedKeys.ifPresentOrElse(
+                keys -> replayWrites(relevantWrites, keys, firstTime, shardKey.paths(), markedEvents),
+                () -> markUnverified(relevantWrites, markedEvents));
+        return storedKeys.isPresent();
     }
 
-    /**
-     * Returns the paths of the document key for those of {@code collections} whose shard key has a field outside {@code _id}. An
-     * event cannot supply them, because its key omits the fields that its document lacks. No event reports a change, so nothing is cached.
-     */
-    private static Map<String, Set<String>> readKeyPaths(
-            PinnedSession session, Set<String> collections, BsonDocument readConcern) {
-        Map<BsonString, String> collectionsByNamespace = new HashMap<>();
-        for (String collection : collections) {
-            String database = CollectionNames.getDatabase(collection, session.getDatabase());
-            collectionsByNamespace.put(
-                    new BsonString(database + "." + CollectionNames.getLocalName(collection)), collection);
-        }
-        var namespaces = new BsonArray(List.copyOf(collectionsByNamespace.keySet()));
-        BsonDocument find = createFind(
-                "collections",
-                new BsonDocument(ID_FIELD, new BsonDocument("$in", namespaces)),
-                Set.of("key"),
-                readConcern);
-        Map<String, Set<String>> keyPaths = new HashMap<>();
-        for (Bytes result : CommandCursor.readAll(session, "config", find)) {
-            BsonDocument entry = RawBson.wrapDocument(result);
-            Set<String> paths = new HashSet<>(entry.getDocument("key").keySet());
-            paths.add(ID_FIELD);
-            if (getTopLevelFields(paths).size() > 1) {
-                keyPaths.put(collectionsByNamespace.get(entry.getString(ID_FIELD)), paths);
+    private static void replayWrites(
+            List<Write> writes,
+            ListMultimap<DocumentKey, Map<String, DocumentKey>> storedKeys,
+            BsonTimestamp snapshotTime,
+            Set<String> paths,
+            List<Bytes> markedEvents) {
+        // For each _id, the hashes of its documents' keys, with the last time at which each is known to have existed.
+        Map<DocumentKey, Map<Long, BsonTimestamp>> liveKeysById = new HashMap<>();
+        for (Write write : writes) {
+            ShardEvent event = write.event();
+            Map<Long, BsonTimestamp> liveKeys = liveKeysById.computeIfAbsent(write.id(), id -> {
+                Map<Long, BsonTimestamp> keys = new HashMap<>();
+                storedKeys.get(id).forEach(key -> keys.put(event.computeKeyHash(key), snapshotTime));
+                return keys;
+            });
+            applyWrite(event, paths, liveKeys);
+            if (!event.changesPlacement()) {
+                continue;
+            }
+            if (!CollectionScanner.isExpressible(write.id())) {
+                markWrite(write, ShardEvent.UNVERIFIED_ID, markedEvents);
+            } else if (liveKeys.size() > (event.isDelete() ? 0 : 1)) {
+                markWrite(write, ShardEvent.DUPLICATE_ID, markedEvents);
             }
         }
-        return keyPaths;
     }
 
-    /** Returns the document key of each document that has one of {@code ids}. */
-    private static ListMultimap<DocumentKey, Map<String, DocumentKey>> readStoredKeys(
-            PinnedSession session,
-            String collection,
-            Set<DocumentKey> ids,
-            Set<String> keyPaths,
-            BsonDocument readConcern) {
-        ListMultimap<DocumentKey, Map<String, DocumentKey>> storedKeys = ArrayListMultimap.create();
-        String database = CollectionNames.getDatabase(collection, session.getDatabase());
-        for (Set<DocumentKey> queriedIds : partitionIds(ids)) {
-            BsonDocument find = createFind(
-                    CollectionNames.getLocalName(collection),
-                    CollectionScanner.createKeyFilter(queriedIds),
-                    getTopLevelFields(keyPaths),
-                    readConcern);
-            for (Bytes document : CommandCursor.readAll(session, database, find)) {
-                DocumentKey id = CollectionScanner.parseKey(document);
-                // Under a default collation, the filter also matches the IDs of another query.
-                if (queriedIds.contains(id)) {
-                    storedKeys.put(id, ShardEvent.readKey(document, keyPaths));
-                }
-            }
+    private static void applyWrite(ShardEvent event, Set<String> paths, Map<Long, BsonTimestamp> liveKeys) {
+        // A merged write can follow the insert of another document under a key that its transaction has removed.
+        event.readRemovalTimes()
+                .forEach((hash, removalTime) -> liveKeys.computeIfPresent(
+                        hash, (unused, liveTime) -> liveTime.compareTo(removalTime) < 0 ? null : liveTime));
+        // An update can change the shard key within its source shard, and its event has only the earlier key.
+        Map<String, DocumentKey> earlierKey = event.readDocumentKey();
+        liveKeys.remove(event.computeKeyHash(earlierKey));
+        if (!event.isDelete()) {
+            Map<String, DocumentKey> key = event.postImage() == null ? earlierKey : event.readPostImageKey(paths);
+            liveKeys.put(event.computeKeyHash(key), event.readClusterTime());
         }
-        return storedKeys;
     }
 
-    /** Omits the IDs that no query can name. */
-    private static List<Set<DocumentKey>> partitionIds(Set<DocumentKey> ids) {
-        List<Set<DocumentKey>> partitions = new ArrayList<>();
-        long keyBytes = MAX_QUERY_KEY_BYTES;
-        for (DocumentKey id : ids) {
-            if (CollectionScanner.isExpressible(id)) {
-                if (keyBytes >= MAX_QUERY_KEY_BYTES) {
-                    partitions.add(new HashSet<>());
-                    keyBytes = 0;
-                }
-                partitions.get(partitions.size() - 1).add(id);
-                keyBytes += id.bytes().length();
-            }
+    /** One mark would not suffice, because a stream can continue on this cursor's spool after any sentinel event. */
+    private static void markUnverified(List<Write> writes, List<Bytes> markedEvents) {
+        writes.stream()
+                .filter(write -> write.event().changesPlacement())
+                .forEach(write -> markWrite(write, ShardEvent.UNVERIFIED_ID, markedEvents));
+    }
+
+    /** Keeps the mark of a reordered write, which every cursor sets. */
+    private static void markWrite(Write write, String operation, List<Bytes> markedEvents) {
+        if (!write.event().isReordered()) {
+            markedEvents.set(write.index(), write.event().replaceOperation(operation));
         }
-        return partitions;
     }
 
-    private static Set<String> getTopLevelFields(Set<String> paths) {
-        return paths.stream().map(path -> path.replaceFirst("\\..*", "")).collect(Collectors.toSet());
-    }
-
-    private static BsonDocument createFind(
-            String localName, BsonDocument filter, Set<String> fields, BsonDocument readConcern) {
-        var projection = new BsonDocument();
-        fields.forEach(field -> projection.append(field, new BsonInt32(1)));
-        return new BsonDocument("find", new BsonString(localName))
-                .append("filter", filter)
-                .append("projection", projection)
-                .append("batchSize", new BsonInt32(Integer.MAX_VALUE))
-                .append("readConcern", readConcern);
+    private static List<BsonTimestamp> listTimes(List<Write> writes) {
+        return writes.stream().map(write -> write.event().readPositionTime()).toList();
     }
 }

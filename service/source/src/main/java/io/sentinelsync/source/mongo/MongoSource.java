@@ -203,8 +203,8 @@ public final class MongoSource implements Source {
                 reader = new ShardedEventReader(
                         reader,
                         () -> readShardList(requireNonNull(server)),
-                        new DuplicateIdDetector(
-                                () -> clients.openBoundSession(requireNonNull(server), history.timeout())),
+                        new DuplicateIdDetector(new MongoDocumentKeyLookup(
+                                () -> clients.openBoundSession(requireNonNull(server), history.timeout()))),
                         clients.getHost(),
                         history.timeout().getAwaitTime());
             }

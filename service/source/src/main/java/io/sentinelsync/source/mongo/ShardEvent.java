@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param collection empty if the event concerns the whole database
  * @param renamedTo the new name after a rename, and otherwise empty
  * @param documentKey the shard key before the write and {@code _id}, or null unless the event is a document write
+ * @param removedKeys a document that only the result of {@link #mergeWrites} has
  */
 record ShardEvent(
         Bytes raw,
@@ -34,7 +35,8 @@ record ShardEvent(
         Bytes collection,
         Bytes renamedTo,
         @Nullable Bytes documentKey,
-        @Nullable Bytes postImage) {
+        @Nullable Bytes postImage,
+        @Nullable Bytes removedKeys) {
     static final long NO_TRANSACTION = 0;
 
     /**
@@ -45,12 +47,17 @@ record ShardEvent(
 
     static final String REORDERED_DELETE = "reorderedDelete";
 
-    /** The {@code operationType} of an insert or delete whose {@code _id} has another document. It becomes a discontinuity too. */
+    /** The {@code operationType} of a write whose {@code _id} has another document. It becomes a discontinuity too. */
     static final String DUPLICATE_ID = "duplicateId";
+
+    /** Like {@link #DUPLICATE_ID}, for a write whose {@code _id} could not be looked up. */
+    static final String UNVERIFIED_ID = "unverifiedId";
 
     /** The {@code operationType} of a transaction's write to a collection outside the cursor's filter. It is never delivered. */
     static final String UNSELECTED = "unselected";
 
+    private static final String POSITION_TIME_FIELD = "positionTime";
+    private static final String REMOVED_KEYS_FIELD = "removedKeys";
     private static final Bytes UNSELECTED_UTF8 = Bytes.fromUtf8(UNSELECTED);
     private static final Bytes INSERT = Bytes.fromUtf8("insert");
     private static final Bytes DELETE = Bytes.fromUtf8("delete");
@@ -68,6 +75,7 @@ record ShardEvent(
         long transactionNumber = 0;
         Bytes documentKey = null;
         Bytes postImage = null;
+        Bytes removedKeys = null;
         BsonScanner field = RawBson.scanDocument(raw);
         while (field.nextElement()) {
             if (field.hasName("_id")) {
@@ -86,10 +94,13 @@ record ShardEvent(
                 session = field.getValue();
             } else if (field.hasName("txnNumber")) {
                 transactionNumber = field.getInteger();
+            } else if (field.hasName(REMOVED_KEYS_FIELD)) {
+                removedKeys = field.getValue();
             }
         }
         long transactionId = session == null ? NO_TRANSACTION : computeTransactionId(session, transactionNumber);
-        return new ShardEvent(raw, token, operation, transactionId, collection, renamedTo, documentKey, postImage);
+        return new ShardEvent(
+                raw, token, operation, transactionId, collection, renamedTo, documentKey, postImage, removedKeys);
     }
 
     boolean isInsert() {
@@ -98,6 +109,11 @@ record ShardEvent(
 
     boolean isDelete() {
         return operation.equals(DELETE) || operation.equals(REORDERED_DELETE_UTF8);
+    }
+
+    /** Returns whether the event stands for an insert or a delete. No other write changes which source shards have its {@code _id}. */
+    boolean changesPlacement() {
+        return isInsert() || isDelete() || removedKeys != null;
     }
 
     boolean isReordered() {
@@ -110,6 +126,17 @@ record ShardEvent(
 
     BsonTimestamp readClusterTime() {
         return RawBson.wrapDocument(raw).getTimestamp("clusterTime");
+    }
+
+    /** Returns a time by which this write and all that are delivered before it have committed. It does not decrease along the sequence. */
+    BsonTimestamp readPositionTime() {
+        BsonDocument event = RawBson.wrapDocument(raw);
+        return event.get(POSITION_TIME_FIELD) instanceof BsonTimestamp time ? time : readClusterTime();
+    }
+
+    /** Returns {@code raw} with the {@link #readPositionTime} of a write that is delivered before an earlier sentinel event. */
+    static Bytes addPositionTime(Bytes raw, BsonTimestamp sentinelTime) {
+        return RawBson.replaceFields(raw, new BsonDocument(POSITION_TIME_FIELD, sentinelTime));
     }
 
     boolean isSentinelWrite() {
@@ -183,6 +210,30 @@ record ShardEvent(
     /** Returns the event with another {@code operationType}. */
     Bytes replaceOperation(String newOperation) {
         return RawBson.replaceFields(raw, new BsonDocument("operationType", new BsonString(newOperation)));
+    }
+
+    /**
+     * Returns the event as the replacement of all writes of its transaction to its {@code _id}.
+     *
+     * @param removalTimes the document keys that those writes have left without a document, with the cluster time of that event
+     */
+    Bytes mergeWrites(String newOperation, Map<Map<String, DocumentKey>, BsonTimestamp> removalTimes) {
+        var timesByHash = new BsonDocument();
+        removalTimes.forEach((key, time) -> timesByHash.put(Long.toString(computeKeyHash(key)), time));
+        return RawBson.replaceFields(
+                raw,
+                new BsonDocument("operationType", new BsonString(newOperation))
+                        .append(REMOVED_KEYS_FIELD, timesByHash));
+    }
+
+    /** Returns the times that were passed to {@link #mergeWrites}, by the {@link #computeKeyHash} of their keys. */
+    Map<Long, BsonTimestamp> readRemovalTimes() {
+        if (removedKeys == null) {
+            return Map.of();
+        }
+        Map<Long, BsonTimestamp> times = new HashMap<>();
+        RawBson.wrapDocument(removedKeys).forEach((hash, time) -> times.put(Long.valueOf(hash), time.asTimestamp()));
+        return times;
     }
 
     /** {@code path} has dots between the names of nested documents. A shard key cannot pass through an array. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,23 @@ final class ShardKeyChanges {
         /** For each shard key, the index of its last event, or {@link #ABSENT} if that event removed the document from it. */
         final Map<Map<String, DocumentKey>, Integer> lastIndexes = new HashMap<>();
 
+        /** The cluster time of the last event of each shard key that is {@link #ABSENT}. */
+        final Map<Map<String, DocumentKey>, BsonTimestamp> removalTimes = new HashMap<>();
+
         boolean lacksPostImage;
         boolean hasReorderedInsert;
         boolean hasReorderedDelete;
+
+        /** The number of inserts minus the number of deletes. */
+        int documentCountChange;
+
         int eventCount;
         int nextIndex;
+
+        void addLiveKey(Map<String, DocumentKey> key, int index) {
+            lastIndexes.put(key, index);
+            removalTimes.remove(key);
+        }
     }
 
     private static final int ABSENT = -1;
@@ -95,18 +108,26 @@ final class ShardKeyChanges {
         List<Integer> liveIndexes = history.lastIndexes.values().stream()
                 .filter(last -> last != ABSENT)
                 .toList();
-        // A missing post-image causes a scan of the collection, and so does the repeated insert of a duplicate _id.
+        // A missing post-image causes a scan of the collection, and so does the insert of a duplicate _id.
         if (history.lastIndexes.size() == 1 || history.lacksPostImage || liveIndexes.size() > 1) {
             return raw;
         }
         if (liveIndexes.isEmpty()) {
+            // If the transaction has deleted only its own inserts, a delete could only remove a duplicate's rows.
+            if (index > 0 || (history.documentCountChange == 0 && !history.hasReorderedDelete)) {
+                return null;
+            }
             // Another write can insert the _id again as soon as one source shard has committed.
             String operation = history.hasReorderedDelete ? ShardEvent.REORDERED_DELETE : "delete";
-            return index == 0 ? event.replaceOperation(operation) : null;
+            return event.mergeWrites(operation, history.removalTimes);
         }
-        // A stream would take the insert of a key that it has for a sign of a replaced collection.
-        String operation = history.hasReorderedInsert ? ShardEvent.REORDERED_INSERT : "replace";
-        return index == liveIndexes.get(0) ? event.replaceOperation(operation) : null;
+        if (index != liveIndexes.get(0)) {
+            return null;
+        }
+        // A stream scans the collection at the insert of a key that it has, which only a further document justifies.
+        String operation = history.documentCountChange > 0 ? "insert" : "replace";
+        return event.mergeWrites(
+                history.hasReorderedInsert ? ShardEvent.REORDERED_INSERT : operation, history.removalTimes);
     }
 
     private void visitHistories(EventBuffer.EventQueue events, BiConsumer<ShardEvent, History> visitor) {
@@ -139,14 +160,19 @@ final class ShardKeyChanges {
         Map<String, DocumentKey> key = event.readDocumentKey();
         history.hasReorderedInsert |= event.isReordered() && event.isInsert();
         history.hasReorderedDelete |= event.isReordered() && event.isDelete();
-        history.lastIndexes.put(key, event.isInsert() ? index : ABSENT);
-        if (event.isInsert() || event.isDelete()) {
-            return;
+        if (!event.isInsert()) {
+            history.lastIndexes.put(key, ABSENT);
+            history.removalTimes.put(key, event.readClusterTime());
         }
-        if (event.postImage() == null) {
+        if (event.isDelete()) {
+            history.documentCountChange--;
+        } else if (event.isInsert()) {
+            history.documentCountChange++;
+            history.addLiveKey(key, index);
+        } else if (event.postImage() == null) {
             history.lacksPostImage = true;
         } else {
-            history.lastIndexes.put(event.readPostImageKey(history.keyFields), index);
+            history.addLiveKey(event.readPostImageKey(history.keyFields), index);
         }
     }
 }

@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,10 @@ final class TransactionAssembler {
         /** The position of the sentinel event, once it has arrived. */
         @Nullable
         ShardedToken end;
+
+        /** The cluster time of the sentinel event, once it has arrived. */
+        @Nullable
+        BsonTimestamp endTime;
 
         long nonce;
 
@@ -211,7 +216,7 @@ final class TransactionAssembler {
         Bytes checked = event.documentKey() == null ? event.raw() : checkOrder(event, owner);
         // An omitted interval needs no events. Whether the last interval is omitted is known before its first event.
         if (owner.index >= firstDeliveredIndex) {
-            owner.events.addEvent(checked);
+            owner.events.addEvent(owner.endTime == null ? checked : ShardEvent.addPositionTime(checked, owner.endTime));
         }
     }
 
@@ -248,6 +253,7 @@ final class TransactionAssembler {
             }
         }
         current.nonce = ShardRoundRecord.readNonce(document);
+        current.endTime = event.readClusterTime();
         current.end = new ShardedToken(Bytes.wrap(event.token().toArray()), topologyHash, 0);
         inserts.observeSentinel(
                 current.nonce,

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonNull;
+import org.bson.BsonTimestamp;
 
 /**
  * A seeded history of a sharded MongoDB: source shards with their own clocks, transactions whose parts commit at different times,
@@ -28,9 +30,13 @@ import org.bson.BsonNull;
 final class ShardedOplogModel {
     private static final int SHARD_COUNT = 3;
     private static final int DOCUMENT_COUNT = 12;
+
+    /** With duplicates, the documents with an index from this one on have the {@code _id} of another document. */
+    private static final int ID_COUNT_WITH_DUPLICATES = 7;
+
     private static final int STEP_COUNT = 1500;
 
-    /** One write or transaction, with the resulting document of each {@code _id}, which is null after a delete. */
+    /** One write or transaction, with the result for each document's index, which is null after a delete. Without duplicates, that index is the {@code _id}. */
     record Commit(Map<Integer, BsonDocument> documents) {}
 
     /** {@code commit} is null for a sentinel event. */
@@ -59,9 +65,13 @@ final class ShardedOplogModel {
 
     final List<Commit> commits = new ArrayList<>();
 
+    /** The lowest cluster time whose snapshot has each commit. A transaction's events can have later times. */
+    final IdentityHashMap<Commit, Long> commitTimes = new IdentityHashMap<>();
+
     private final Random random;
     private final boolean listsBeforeRound;
     private final boolean sharesClusterTime;
+    private final boolean hasDuplicates;
     private final long[] clocks = new long[SHARD_COUNT];
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Integer, BsonDocument> documents = new HashMap<>();
@@ -79,6 +89,12 @@ final class ShardedOplogModel {
 
     /** Without {@code sharesClusterTime}, each write of the application comes from another client and mongos. */
     ShardedOplogModel(long seed, boolean listsBeforeRound, boolean sharesClusterTime) {
+        this(seed, listsBeforeRound, sharesClusterTime, false);
+    }
+
+    /** With {@code hasDuplicates}, the application also writes documents with one {@code _id} on two source shards. */
+    ShardedOplogModel(long seed, boolean listsBeforeRound, boolean sharesClusterTime, boolean hasDuplicates) {
+        this.hasDuplicates = hasDuplicates;
         this.sharesClusterTime = sharesClusterTime;
         random = new Random(seed);
         this.listsBeforeRound = listsBeforeRound;
@@ -106,6 +122,9 @@ final class ShardedOplogModel {
                 .toList();
         for (int index = 0; index < merged.size(); index++) {
             merged.get(index).event().put("_id", new BsonDocument("index", new BsonInt32(index)));
+            merged.get(index)
+                    .event()
+                    .put("clusterTime", new BsonTimestamp(merged.get(index).time()));
         }
         return merged;
     }
@@ -126,10 +145,11 @@ final class ShardedOplogModel {
                         .max()
                         .orElseThrow(),
                 transaction.commit.documents().keySet().stream()
-                        .mapToLong(id -> sharesClusterTime ? writeTimes[id] : 0)
+                        .mapToLong(index -> sharesClusterTime ? writeTimes[getId(index)] : 0)
                         .max()
                         .orElseThrow());
         commits.add(transaction.commit);
+        commitTimes.put(transaction.commit, transaction.commitTime + 1);
         transactions.add(transaction);
         if (transaction.eventsByShard.size() == 1) {
             if (transaction.eventsByShard.values().iterator().next().size() == 1) {
@@ -139,9 +159,14 @@ final class ShardedOplogModel {
         }
     }
 
-    private void addWrite(Transaction transaction, int id) {
-        BsonDocument before = documents.get(id);
-        BsonDocument after = before != null && random.nextInt(5) == 0
+    private int getId(int documentIndex) {
+        return hasDuplicates ? documentIndex % ID_COUNT_WITH_DUPLICATES : documentIndex;
+    }
+
+    private void addWrite(Transaction transaction, int documentIndex) {
+        int id = getId(documentIndex);
+        BsonDocument before = documents.get(documentIndex);
+        BsonDocument after = before != null && random.nextInt(hasDuplicates ? 2 : 5) == 0
                 ? null
                 : BsonDocument.parse("{_id: %d, version: %d}".formatted(id, random.nextInt()));
         int region = before != null && random.nextBoolean() ? readRegion(before) : random.nextInt(2 * SHARD_COUNT);
@@ -154,11 +179,17 @@ final class ShardedOplogModel {
                 .map(document -> new Lock(id, findShard(document)))
                 .toList();
         boolean isLocked = transactions.stream()
-                .filter(other -> other.commit.documents().containsKey(id))
                 .anyMatch(other -> locks.stream().anyMatch(other.locks::contains)
                         // The application inserts an _id again only after it has seen the delete on some source shard.
-                        || (before == null && !other.loggedIds.contains(id)));
-        if (isLocked) {
+                        || (before == null
+                                && other.commit.documents().containsKey(documentIndex)
+                                && !other.loggedIds.contains(id)));
+        boolean violatesIdIndex = after != null
+                && documents.entrySet().stream()
+                        .anyMatch(other -> other.getKey() != documentIndex
+                                && getId(other.getKey()) == id
+                                && findShard(other.getValue()) == findShard(after));
+        if (isLocked || violatesIdIndex) {
             return;
         }
         transaction.locks.addAll(locks);
@@ -172,8 +203,8 @@ final class ShardedOplogModel {
                 addEvent(transaction, "insert", after, after);
             }
         }
-        transaction.commit.documents().put(id, after);
-        documents.compute(id, (key, previous) -> after);
+        transaction.commit.documents().put(documentIndex, after);
+        documents.compute(documentIndex, (key, previous) -> after);
     }
 
     private static void addEvent(

@@ -17,6 +17,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.InsertManyOptions;
+import com.mongodb.client.model.RenameCollectionOptions;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
@@ -57,6 +58,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonTimestamp;
+import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,7 +67,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The adapter on one sharded MongoDB, with a new database per test. The sentinel is on shard0, and {@code region: 1} on shard1. */
 class ShardedSourceIT {
@@ -128,13 +129,15 @@ class ShardedSourceIT {
         bumpSentinel();
         assertThat(readServerOrder(startTime, 2)).isEqualTo("WS");
 
+        orders.insertMany(IntStream.range(0, 100)
+                .mapToObj(id -> parseOrder("{_id: 'removed%d', region: 1, isRemoved: false}", id))
+                .toList());
         List<ChangeEvent> events = new ArrayList<>();
         ResumeToken earlierToken;
         try (ChangeCursor cursor = source.openSharedCursor(STREAM, 0, FILTER, null)) {
             earlierToken = listTokens(fetchThroughNewBump(cursor)).get(0);
-            orders.insertMany(IntStream.range(0, 100)
-                    .mapToObj(id -> parseOrder("{_id: 'removed%d', region: 1}", id))
-                    .toList());
+            orders.updateMany(parseOrder("{isRemoved: false}"), parseOrder("{$set: {isRemoved: true}}"));
+            orders.insertOne(parseOrder("{region: 1}"));
             cluster.moveChunk(namespace, "{region: 1}", "shard1");
             cluster.removeShard("shard2");
 
@@ -151,6 +154,8 @@ class ShardedSourceIT {
                     }));
         }
         assertThat(events).filteredOn(DocumentChange.class::isInstance).hasSize(100);
+        // The snapshot for the lookup of the insert was on the removed source shard.
+        assertThat(describeOrder(events)).matches("S*W{100}DS+");
 
         assertFailsWith(
                 SourceError.RESUME_TOKEN_EXPIRED, "removed", () -> source.openCursor(STREAM, FILTER, earlierToken));
@@ -231,16 +236,26 @@ class ShardedSourceIT {
             try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
                 events = fetchThroughNewBump(cursor);
             }
+            List<String> scans = listOperations(events).stream()
+                    .filter(operation -> !operation.equals("write"))
+                    .toList();
             DocumentKey key = DocumentKey.fromBsonValue(new BsonInt32(id));
-            assertThat(events)
-                    .filteredOn(event -> event instanceof DocumentChange change
+            List<Boolean> insertFlags = events.stream()
+                    .filter(event -> event instanceof DocumentChange change
                             && change.key().equals(key))
-                    .last()
-                    .matches(event -> ((DocumentChange) event).isInsert(), "the insert of the live document");
-            return events.stream()
-                    .anyMatch(event -> event instanceof ChangeEvent.Discontinuity scan
-                            && scan.collections().equals(List.of("orders"))
-                            && scan.reason().contains("reverse order"));
+                    .map(event -> ((DocumentChange) event).isInsert())
+                    .toList();
+            if (scans.isEmpty()) {
+                assertThat(insertFlags).containsExactly(false, true);
+                return false;
+            }
+            // Which of the two writes is marked depends on their cluster times, which can be equal.
+            assertThat(insertFlags).doesNotContain(false);
+            assertThat(events)
+                    .filteredOn(ChangeEvent.Discontinuity.class::isInstance)
+                    .map(event -> ((ChangeEvent.Discontinuity) event).collections())
+                    .containsOnly(List.of("orders"));
+            return scans.contains("reorderedDelete");
         });
     }
 
@@ -359,7 +374,6 @@ class ShardedSourceIT {
 
     /** An update that moves the inserted document to a third source shard has the same three events. */
     @Test
-    @ExpectedToFail(value = "DuplicateIdDetector does not look up a replacement", withExceptions = AssertionError.class)
     void requestsScanIfTransactionInsertsDuplicateIdAndChangesItsShardKey() {
         orders.insertOne(parseOrder("{_id: 1, region: 0}"));
         try (ChangeCursor cursor = openCursorAtSentinel();
@@ -375,7 +389,6 @@ class ShardedSourceIT {
     }
 
     @Test
-    @ExpectedToFail(value = "DuplicateIdDetector reads the present", withExceptions = AssertionError.class)
     void requestsScanForDuplicateIdThatEndedBeforeCursorReadsIt() {
         orders.insertOne(parseOrder("{_id: 1, region: 0}"));
         ResumeToken token;
@@ -394,6 +407,72 @@ class ShardedSourceIT {
         try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
             assertThat(describeOrder(fetchThroughNewBump(cursor))).matches("S*DS+DS+WS+");
         }
+    }
+
+    @Test
+    void findsDuplicateIdOnShardThatHadItsChunkAtThatTime() {
+        orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+        ResumeToken token = readTokenAtNewBump();
+        orders.insertOne(parseOrder("{_id: 2, region: 1}"));
+        orders.insertOne(parseOrder("{_id: 1, region: 0}"));
+        orders.deleteOne(parseOrder("{_id: 1, region: 0}"));
+        cluster.moveChunk(database + ".orders", "{region: 1}", "shard0");
+
+        assertThat(readOperationsAfter(token)).containsExactlyInAnyOrder("write", "duplicateId", "duplicateId");
+    }
+
+    @Test
+    void requestsScanOnlyWhereExpiredSnapshotCouldHideDuplicateId() {
+        MongoCollection<BsonDocument> byId = cluster.createShardedCollection(database, "orders_by_id", "_id");
+        ResumeToken token = readTokenAtNewBump();
+        orders.insertOne(parseOrder("{_id: 1, region: 0}"));
+        orders.updateOne(parseOrder("{_id: 1, region: 0}"), parseOrder("{$set: {isDone: true}}"));
+        orders.deleteOne(parseOrder("{_id: 1, region: 0}"));
+        byId.insertOne(parseOrder("{_id: 0}"));
+        cluster.getApplication()
+                .getDatabase(database)
+                .getCollection("orders_unsharded")
+                .insertOne(new Document());
+
+        MongoServer primary = cluster.getMembers("shard0").get(0);
+        primary.runAdminCommand("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 0}");
+        try {
+            bumpSentinel();
+            bumpSentinel();
+        } finally {
+            primary.runAdminCommand("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 300}");
+        }
+
+        assertThat(readOperationsAfter(token))
+                .containsExactly("unverifiedId", "write", "unverifiedId", "write", "write");
+    }
+
+    /** Each change removes the duplicate's snapshot or the shard key that tells the two documents apart. */
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "shardById", "renameOver", "refine"})
+    void requestsScanForDuplicateIdInCollectionThatHasChangedSince(String change) {
+        MongoCollection<BsonDocument> replacement =
+                change.equals("renameOver") ? cluster.createShardedCollection(database, "replacement", "_id") : null;
+        orders.insertOne(parseOrder("{_id: 1, region: 0}"));
+        ResumeToken token = readTokenAtNewBump();
+        orders.insertOne(parseOrder("{_id: 1, region: 1}"));
+        orders.deleteOne(parseOrder("{_id: 1, region: 1}"));
+        switch (change) {
+            case "drop" -> orders.drop();
+            case "shardById" -> {
+                orders.drop();
+                cluster.runAdminCommand("{shardCollection: '%s.orders', key: {_id: 1}}".formatted(database));
+            }
+            case "renameOver" ->
+                replacement.renameCollection(orders.getNamespace(), new RenameCollectionOptions().dropTarget(true));
+            default -> {
+                orders.createIndex(parseOrder("{region: 1, site: 1}"));
+                cluster.runAdminCommand(
+                        "{refineCollectionShardKey: '%s.orders', key: {region: 1, site: 1}}".formatted(database));
+            }
+        }
+
+        assertThat(readOperationsAfter(token)).startsWith("unverifiedId", "unverifiedId");
     }
 
     @Test
@@ -622,6 +701,30 @@ class ShardedSourceIT {
         ChangeCursor cursor = source.openCursor(STREAM, FILTER, null);
         fetchThroughNewBump(cursor);
         return cursor;
+    }
+
+    private ResumeToken readTokenAtNewBump() {
+        try (ChangeCursor cursor = openCursorAtSentinel()) {
+            return Iterables.getLast(listTokens(fetchThroughNewBump(cursor)));
+        }
+    }
+
+    /** Reads all collections whose name starts with "orders". */
+    private List<String> readOperationsAfter(ResumeToken token) {
+        try (ChangeCursor cursor =
+                source.openCursor(STREAM, CollectionFilter.of(List.of(), List.of("orders")), token)) {
+            return listOperations(fetchThroughNewBump(cursor));
+        }
+    }
+
+    /** Returns "write" for each document write, and the operationType of each discontinuity. */
+    private static List<String> listOperations(List<ChangeEvent> events) {
+        return events.stream()
+                .filter(event -> !(event instanceof SentinelChange))
+                .map(event -> event instanceof ChangeEvent.Discontinuity scan
+                        ? scan.reason().replaceAll(".*\"operationType\": \"(\\w+)\".*", "$1")
+                        : "write")
+                .toList();
     }
 
     /** Bumps, as the service does for a cursor that waits for a listing, until the first of those bumps or a later one has arrived. */

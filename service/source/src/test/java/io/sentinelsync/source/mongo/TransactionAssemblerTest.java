@@ -34,6 +34,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,8 @@ class TransactionAssemblerTest {
         "insert:b delete:b delete:a, insert delete delete",
         "insert:a update:a>b delete:b, insert update delete",
         "insert:a insert:b* delete:a* delete:b, insert replace delete",
+        "insert:a* delete:a* insert:b*, insert",
+        "insert:a* delete:a* insert:b* delete:b* other, update",
         "other* bump delete:a insert:b*, update reorderedInsert delete"
     })
     void marksOnlyWritesThatMayBeReversed(String writes, String expectedOperations) {
@@ -230,8 +233,9 @@ class TransactionAssemblerTest {
     }
 
     private static Bytes encodeSentinelEvent(BsonDocument sentinel) {
-        return RawBson.encodeDocument(
-                ShardedOplogModel.createSentinelEvent(sentinel).append("_id", new BsonDocument()));
+        return RawBson.encodeDocument(ShardedOplogModel.createSentinelEvent(sentinel)
+                .append("_id", new BsonDocument())
+                .append("clusterTime", new BsonTimestamp(1)));
     }
 
     private static Bytes encodeTransactionWrite(int transactionNumber) {
@@ -246,7 +250,8 @@ class TransactionAssemblerTest {
             key.put("region", new BsonString(region));
         }
         return BsonDocument.parse("{operationType: '%s', ns: {coll: 'orders'}}".formatted(operation))
-                .append("documentKey", key);
+                .append("documentKey", key)
+                .append("clusterTime", new BsonTimestamp(1));
     }
 
     /**
