@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.cli.Main;
+import io.sentinelsync.localcluster.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,10 +22,11 @@ public record CommandResult(int exitCode, String output) {
                 "-D%s=%d"
                         .formatted(
                                 ClusterDescriptor.PARENT_PID_PROPERTY,
-                                ProcessHandle.current().pid()),
-                Main.class.getName());
+                                ProcessHandle.current().pid()));
+        builder.command().addAll(JavaCommand.listTestOptions());
+        builder.command().add(Main.class.getName());
         builder.command().addAll(List.of(arguments.split(" ")));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", JavaCommand.getClassPath());
         return builder.redirectErrorStream(true);
     }
 

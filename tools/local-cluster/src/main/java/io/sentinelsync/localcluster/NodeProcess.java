@@ -20,9 +20,6 @@ import java.util.function.BooleanSupplier;
 record NodeProcess(Path directory) {
     private static final String MAIN_CLASS = "io.sentinelsync.cli.Main";
 
-    /** These system properties enable unreleased features, and a node inherits them. */
-    private static final String TEST_PROPERTY_PREFIX = "sentinelsync.test.";
-
     private record Launch(String subcommand, ProcessOptions options) {}
 
     Path getConfigFile() {
@@ -51,9 +48,6 @@ record NodeProcess(Path directory) {
 
             command.addAll(JavaCommand.createCommand());
             command.addAll(launch.options().jvmOptions());
-            System.getProperties().stringPropertyNames().stream()
-                    .filter(name -> name.startsWith(TEST_PROPERTY_PREFIX))
-                    .forEach(name -> command.add("-D%s=%s".formatted(name, System.getProperty(name))));
             if (!isDetached) {
                 command.add("-D%s=%d"
                         .formatted(
@@ -67,7 +61,7 @@ record NodeProcess(Path directory) {
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
             // An argument would push the configuration path out of the prefix that ProcessHandle.Info reports.
-            builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            builder.environment().put("CLASSPATH", JavaCommand.getClassPath());
             builder.environment().putAll(launch.options().environment());
             return builder.start().pid();
         } catch (IOException e) {
