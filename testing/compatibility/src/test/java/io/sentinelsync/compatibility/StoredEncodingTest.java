@@ -38,6 +38,7 @@ import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
+import io.sentinelsync.rules.plan.PrefixMatcher;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
@@ -80,25 +81,40 @@ class StoredEncodingTest {
         List<String> lines = new ArrayList<>();
         for (String fileName : List.of("streams.yaml", "bucket-definitions.yaml")) {
             SyncRules rules = RulesCompiler.compileRules(StoredSamples.readText(fileName), fileName, "app");
-            var evaluator =
-                    new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE);
-            for (String collection : List.of("jobs", "members", "parts", "sites")) {
-                var change = new ChangeEvent.DocumentChange(
-                        collection, parseKey("'d1'"), RawBson.encodeDocument(BsonDocument.parse(DOCUMENT)));
-                var document = (EvaluatedDocument)
-                        evaluator.evaluateEvents(List.of(change)).get(0);
-                for (Row row : document.rows()) {
-                    lines.add("%s partition=%d %s hash=%x"
-                            .formatted(
-                                    row.bucket(),
-                                    Buckets.getPartition(row.bucket()),
-                                    RowKey.decode(row.rowKey()),
-                                    row.hash()));
-                }
-            }
+            lines.addAll(describeRows(rules, "jobs", "members", "parts", "sites"));
         }
 
         StoredSamples.assertLinesUnchanged("rows.txt", lines);
+    }
+
+    @Test
+    void derivesSameBucketNamesAndRowKeysInOtherDatabases() throws IOException {
+        SyncRules rules = RulesCompiler.compileDeployedRules(
+                StoredSamples.readText("other-databases-rows.yaml"), "default", "app");
+
+        StoredSamples.assertLinesUnchanged(
+                "rows-other-databases.txt", describeRows(rules, "parts", "$erp.parts", "$hr.members"));
+    }
+
+    /** The staged rules change a column of the sync stream own, and the lookup of the sync stream nested. */
+    @Test
+    void derivesSameBucketNamesForStagedRules() throws IOException {
+        String servedText = StoredSamples.readText("streams.yaml");
+        String stagedText = servedText
+                .replace("id, rate FROM", "id, region FROM")
+                .replace("SELECT crew FROM members", "SELECT rate FROM members");
+        var stream = new StreamRecord(new StreamId(1), "default", 1, servedText, false);
+        Map<String, String> renamedPrefixes = PrefixMatcher.matchIdenticalPrefixes(
+                RulesCompiler.compileDeployedRules(servedText, "default", "app").getPlan(),
+                RulesCompiler.compileDeployedRules(stagedText, "default", "app").getPlan(),
+                5);
+        var staging = new StreamRules.Staging(
+                new StreamRules(new StreamId(2), 5, 2, stagedText, renamedPrefixes), false, false);
+
+        SyncRules union =
+                stream.compileSelection(stream.getLatestRules().createCopy(new StreamId(3), 4, staging), "app");
+
+        StoredSamples.assertLinesUnchanged("rows-staged.txt", describeRows(union, "jobs", "members", "parts", "sites"));
     }
 
     @Test
@@ -304,6 +320,28 @@ class StoredEncodingTest {
         StreamRecord later = decoder.apply("{\"id\":\"a\",\"bucketFormatVersion\":2}");
         assertThatThrownBy(() -> later.compileRules(later.getLatestRules(), "app"))
                 .matches(failure -> ServiceException.hasCode(failure, CoreError.UNKNOWN_FORMAT_VERSION));
+    }
+
+    /** Returns the name, partition, key and hash of each row that {@code DOCUMENT} has in one of {@code collections}. */
+    private static List<String> describeRows(SyncRules rules, String... collections) {
+        List<String> lines = new ArrayList<>();
+        var evaluator =
+                new DocumentEvaluator(rules::evaluateDocument, () -> SentinelEpoch.NONE, () -> SentinelEpoch.NONE);
+        for (String collection : collections) {
+            var change = new ChangeEvent.DocumentChange(
+                    collection, parseKey("'d1'"), RawBson.encodeDocument(BsonDocument.parse(DOCUMENT)));
+            var document = (EvaluatedDocument)
+                    evaluator.evaluateEvents(List.of(change)).get(0);
+            for (Row row : document.rows()) {
+                lines.add("%s partition=%d %s hash=%x"
+                        .formatted(
+                                row.bucket(),
+                                Buckets.getPartition(row.bucket()),
+                                RowKey.decode(row.rowKey()),
+                                row.hash()));
+            }
+        }
+        return lines;
     }
 
     private static DocumentKey parseKey(String json) {

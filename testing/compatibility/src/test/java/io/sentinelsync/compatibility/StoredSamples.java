@@ -38,7 +38,7 @@ public final class StoredSamples {
     }
 
     /** Archives {@code current}, extracts the released samples of the same name beside it, and returns those directories. */
-    static List<Path> extractReleasedDirectories(Path current) throws IOException {
+    public static List<Path> extractReleasedDirectories(Path current) throws IOException {
         Path archive = Files.createDirectories(CURRENT_DIRECTORY).resolve(current.getFileName() + ".zip");
         Files.deleteIfExists(archive);
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
