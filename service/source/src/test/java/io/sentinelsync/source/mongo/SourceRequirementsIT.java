@@ -9,6 +9,8 @@ import static org.awaitility.Awaitility.await;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.model.Updates;
+import io.sentinelsync.core.CollectionNames;
+import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
@@ -119,6 +121,7 @@ class SourceRequirementsIT {
                     .map(Finding::check)
                     .contains("retention", "post-image-expiry");
             checkPostImageRoles(server, "mongodb://readWrite:hunter2" + suffix);
+            checkRolesForOtherDatabase(server, "mongodb://readWrite:hunter2" + suffix);
             createDocumentedUser(server);
             assertThat(checkSource("mongodb://sync:PASSWORD" + suffix.replace("/?", "/app?authSource=admin&")))
                     .allMatch(finding -> finding.severity() == Severity.OK);
@@ -203,6 +206,28 @@ class SourceRequirementsIT {
                     .map(CollectionInfo::name)
                     .containsExactly("log.2_a", "log.2_b", "orders");
             await().until(() -> source.listCollections(FILTER).postImageTimeout() == null);
+        }
+    }
+
+    /** Roles on the other database allow its listing, but not the change stream of the whole deployment. */
+    private static void checkRolesForOtherDatabase(MongoServer server, String uri) {
+        CollectionFilter filter = CollectionFilter.of(List.of(CollectionNames.createName("erp", "parts")), List.of());
+        try (MongoClient root = MongoClients.create("mongodb://root:root@" + server.getAddress());
+                MongoSource source = connectSource(uri)) {
+            root.getDatabase("erp").createCollection("parts");
+            assertFailsWith(SourceError.SOURCE_ACCESS_DENIED, "readAnyDatabase", () -> source.listCollections(filter));
+
+            root.getDatabase("admin")
+                    .runCommand(
+                            BsonDocument.parse(
+                                    "{grantRolesToUser: 'readWrite', roles: [{role: 'read', db: 'erp'}, {role: 'dbAdmin', db: 'erp'}]}"));
+            assertThat(source.listCollections(filter).collections()).hasSize(1);
+            assertFailsWith(
+                    SourceError.SOURCE_ACCESS_DENIED, "readAnyDatabase", () -> source.openCursor(STREAM, filter, null));
+
+            root.getDatabase("admin")
+                    .runCommand(BsonDocument.parse("{grantRolesToUser: 'readWrite', roles: ['readAnyDatabase']}"));
+            source.openCursor(STREAM, filter, null).close();
         }
     }
 
