@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -63,8 +64,12 @@ class PipelineTermTest {
         }
     }
 
-    /** Load can cause an election in some of the groups. A pipeline that delays the heartbeats causes one in each. */
+    /**
+     * Load can cause an election in some of the groups. A pipeline that delays the heartbeats causes one in each, and so do
+     * saturated cores. bin/test therefore runs this tag while no other test runs.
+     */
     @Test
+    @Tag("raft-on-idle-cores")
     void keepsLeaderWithDefaultFailureTimeout() throws IOException {
         for (int attemptCount = 1; !commitPipeline(directory.resolve("group" + attemptCount)); attemptCount++) {
             assertThat(attemptCount)

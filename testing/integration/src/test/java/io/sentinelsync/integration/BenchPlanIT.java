@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import io.sentinelsync.bench.command.BenchCommand;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.integration.bench.BenchWorkloads;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Runs plans with their own scripts. Two names of the loopback address stand for two machines. */
 class BenchPlanIT {
@@ -121,16 +123,17 @@ class BenchPlanIT {
                 directory.resolve("workload.yaml"),
                 BenchWorkloads.extendLightLoad("duration_s: 600\n" + scenario)
                         .replace("client: {", "client: {load_balancer: %s, ".formatted(usesLoadBalancer)));
-        runProcess(new ProcessBuilder(
-                        launcher.toString(),
-                        "bench",
+        // The process that selects the ports reserves them against other tests only until it exits, so it must be this
+        // one.
+        int exitCode = new CommandLine(new BenchCommand())
+                .execute(
                         "plan",
                         "--hosts=" + hostsFile,
                         "--workload=" + workloadFile,
                         "--duration=8",
                         "--base-port=0",
-                        "--output-directory=" + directory.resolve("the plan")))
-                .getOutput(0);
+                        "--output-directory=" + directory.resolve("the plan"));
+        assertThat(exitCode).isZero();
         HOSTS.forEach(host -> runScript(host, "start").getOutput(0));
     }
 
