@@ -135,6 +135,7 @@ public final class Benchmark {
             try (var preparation = new Preparation(fleet, environment, settings.listener)) {
                 if (settings.machineIndex == 0) {
                     replicateBaseData(environment, preparation);
+                    monitoring.warmUpMeters();
                     synchronizer.ifPresent(StartSynchronizer::announcePreparation);
                 }
                 runStep("preload", () -> baselines.addAll(preparation.runPreload(actions)));

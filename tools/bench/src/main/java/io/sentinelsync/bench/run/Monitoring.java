@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.client.MongoClient;
 import io.sentinelsync.admin.ClusterDescriptor;
 import io.sentinelsync.bench.access.Target;
+import io.sentinelsync.bench.measure.Measurements;
 import io.sentinelsync.bench.measure.SampleRecorder;
 import io.sentinelsync.bench.monitor.MongoCpuMonitor;
 import io.sentinelsync.bench.monitor.Resnapshot;
@@ -53,6 +54,11 @@ final class Monitoring implements AutoCloseable {
         this.streams = environment.service.map(service -> new StreamMonitor(service, environment.simulator, recorder));
         this.resources =
                 new ResourceMonitor(recorder, environment.descriptor.map(ClusterDescriptor::createAdminTlsContext));
+    }
+
+    /** A meter's first reading loads its classes and connects. On a busy machine, that can outlast a short measured period. */
+    void warmUpMeters() {
+        new MongoCpuMonitor(settings.mongoCpuMeters, new Measurements()).pollMeters();
     }
 
     void startPolling(List<Long> generatorPids) {
