@@ -132,6 +132,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The updater, gateways and clients in the seeded simulation](testing/simulation-of-whole-cluster.md)
 - [The simulator at the peak](testing/simulator-at-peak.md)
 - [The simulated source](testing/simulator.md)
+- [The integration tests' JVMs use C1 and a class archive](testing/test-cpu-time.md)
 - [`bin/test` runs three Maven processes](testing/test-schedule.md)
 - [The tests on two cores](testing/tests-on-two-cores.md)
 

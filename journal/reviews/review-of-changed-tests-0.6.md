@@ -82,3 +82,20 @@ A limit is *proven* if two executions give the service the same observations and
 
 Seed 600 of `keepsPromisesWhileRulesAreStagedAndCollectionsChangeWithoutEvents`, which is not a default seed, failed `ChangeCountChecker` with a count of -1.
 The position counted the drop of a staged collection, and the count of changes did not. Since fa87ec03 both the stream and the checker count it, so the comparison stays exact.
+
+## The edits from f6ed6e14 to fec2aff6
+
+Another model reviewer, which wrote none of them, read every changed line of these tests. No workload, checker or simulator changed.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `SeveralDatabasesIT` | **Weaker, and restored** | It no longer requires a refusal for a user who may read only the other database. That is right on a sharded source, whose role now covers the deployment's change stream. But it was the only test of the denial of that change stream. `SourceRequirementsIT` now tests it on a replica set, with the remedy and the grant that ends it. That test ran |
+| `PartialCheckpointTest` | As strict in its purpose | It required more than 64 interruptions, the former limit. The limit is now 20 s, and the remaining buckets get half of the link, so the run has 33. It now requires a download of over 60 s with an urgent row from the last 5 s. In a run that counted every interruption against the limit, it failed: step 81 instead of over 309. A new case covers reconnects |
+| `InPlaceRulesIT` | As strict | Large changes are now staged, and it asserts that plan, its collections and its new buckets. `ShardCountMigrationIT` asserts the sentence about downloads that it lost. A new case stages a change with a real client |
+| `ShardedSourceIT` | Stricter | It requires three more privileges. Its cursor on a secondary is looked up in the database `admin` under an ID of its own, with the same expected members. It has three new tests |
+| `ReleaseRecords` | As strict | A sample leaves a field null only if it is nullable and its type encloses it. That recursion had no end |
+| `RoundTest` | As strict | It waits for the same listing, which is now the third read. Its assertions are unchanged |
+| `StagedRulesIT` | As strict | It no longer sets the property that enabled staging, so it tests the default |
+| `EarlierReleaseTest`, `LaggingStreamsTest` | Stricter | The former cases keep their assertions, and there are three new ones |
+| `MongoServer` | As strict | It can also start a configuration server and a router |
+| Twelve other classes | Unchanged | Only the path of a journal entry changed, in the reason of an expected failure or in a comment |
