@@ -3,16 +3,11 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
-import io.sentinelsync.replicator.protocol.DataLossGate;
-import io.sentinelsync.replicator.protocol.StreamProtocol;
-import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -35,7 +30,7 @@ class FencedStreamTest extends ScenarioTestBase {
 
     private static final String PARTS = "parts";
 
-    private boolean liftsFences;
+    private FenceCommands fences;
 
     FencedStreamTest(long seed) {
         super(seed);
@@ -43,13 +38,14 @@ class FencedStreamTest extends ScenarioTestBase {
 
     @BeforeEach
     void startSupervision() {
-        superviseLeader();
+        fences = new FenceCommands(simulation, stream);
+        fences.superviseLeader();
     }
 
     @ParameterizedTest
     @EnumSource
     void publishesAboveFenceOnlyWithChangeThatPrecedesLift(Change change) {
-        StreamFence fence = addFence();
+        StreamFence fence = fences.addFence();
 
         applyChange(change);
 
@@ -59,7 +55,7 @@ class FencedStreamTest extends ScenarioTestBase {
     @ParameterizedTest
     @EnumSource
     void endsSnapshotAboveFenceOnlyWithChangeThatPrecedesLift(Change change) {
-        StreamFence fence = addFence();
+        StreamFence fence = fences.addFence();
         source.invalidateStreams();
         simulation.runUntil(() -> stream.getState().head().hasIncompleteSnapshot());
         loop.runFor(Duration.ofSeconds(10));
@@ -71,7 +67,7 @@ class FencedStreamTest extends ScenarioTestBase {
 
     @Test
     void checksAgainUnderLeaderThatStartsAfterLift() {
-        StreamFence fence = addFence();
+        StreamFence fence = fences.addFence();
         applyChange(Change.TRUNCATION);
         source.beforeCheck = () -> {
             source.beforeCheck = () -> {};
@@ -86,7 +82,7 @@ class FencedStreamTest extends ScenarioTestBase {
     void publishesAboveFenceWithoutCheckIfSourceReportsAllChanges() {
         source.hasSilentChanges = false;
         loop.runFor(Duration.ofSeconds(30));
-        StreamFence fence = addFence();
+        StreamFence fence = fences.addFence();
         failChecks();
         source.putDocument(ORDERS, 0, SECOND_OWNER, false);
 
@@ -95,7 +91,7 @@ class FencedStreamTest extends ScenarioTestBase {
 
     @Test
     void publishesWithoutCheckUnderLeaderThatStartsAboveFence() {
-        assertFirstCheckpointEqualsSource(addFence());
+        assertFirstCheckpointEqualsSource(fences.addFence());
         failChecks();
         stream.getLeader().crashLeader();
         stream.electLeader();
@@ -108,12 +104,12 @@ class FencedStreamTest extends ScenarioTestBase {
 
     @Test
     void reportsScanThatDelaysFirstCheckpointOfNewLeader() {
-        StreamFence fence = addFence();
+        StreamFence fence = fences.addFence();
         stream.getLeader().crashLeader();
         stream.electLeader();
         stream.getLeader().protocol.setScansPaused(true);
         applyChange(Change.RENAME_INTO_RULES);
-        liftsFences = true;
+        fences.liftsFences = true;
         source.putDocument(ORDERS, 0, SECOND_OWNER, false);
 
         loop.runFor(Simulation.SETTINGS.stallTimeout().plusSeconds(5));
@@ -127,11 +123,11 @@ class FencedStreamTest extends ScenarioTestBase {
     /** After a partial rollback, the other stream's users fence a stream whose checks take longer than the gateways wait. */
     @Test
     void answersRequestsAlthoughStreamIsFencedAgainDuringEachCheck() {
-        addFence();
-        liftsFences = true;
+        fences.addFence();
+        fences.liftsFences = true;
         source.beforeCheck = () -> {
-            if (getFence().lifted()) {
-                replaceFence();
+            if (fences.getFence().lifted()) {
+                fences.replaceFence();
             }
         };
 
@@ -143,7 +139,39 @@ class FencedStreamTest extends ScenarioTestBase {
                     .as("the request after the write of id=%d is answered", id)
                     .isTrue();
         }
-        assertThat(getFence().generation()).isGreaterThan(5);
+        assertThat(fences.getFence().generation()).isGreaterThan(5);
+    }
+
+    /** A stream that learns of a lift late has no time for a check and a further bump below the next fence. */
+    @Test
+    void answersRequestsAlthoughStreamLagsAndIsFencedAgainAfterEachLift() {
+        simulation.startSpools();
+        loop.runFor(Duration.ofSeconds(10));
+        fences.addFence();
+        fences.liftsFences = true;
+        simulation.spools.forEach(spool -> spool.setLag(Duration.ofSeconds(1)));
+        replaceFenceAfterEachLift();
+
+        for (int id = 0; id < 5; id++) {
+            source.putDocument(ORDERS, id, SECOND_OWNER, false);
+            long nonce = stream.requestCheckpoint();
+
+            assertThat(loop.runUntil(() -> stream.checker.isAnswered(nonce), Duration.ofSeconds(30)))
+                    .as("the request after the write of id=%d is answered", id)
+                    .isTrue();
+        }
+        assertThat(fences.getFence().generation()).isGreaterThan(5);
+    }
+
+    /** Also keeps the sentinel busy, as the other stream's users do. */
+    private void replaceFenceAfterEachLift() {
+        simulation.sendStamp(new Stamp.CheckpointRequest("other", 1, loop.getNanos()));
+        if (fences.getFence().lifted()) {
+            loop.scheduleTask(Duration.ofMillis(500), fences::replaceFence);
+            loop.scheduleTask(Duration.ofSeconds(1), this::replaceFenceAfterEachLift);
+        } else {
+            loop.scheduleTask(Duration.ofMillis(50), this::replaceFenceAfterEachLift);
+        }
     }
 
     private void applyChange(Change change) {
@@ -164,7 +192,7 @@ class FencedStreamTest extends ScenarioTestBase {
     }
 
     private void assertFirstCheckpointEqualsSource(StreamFence fence) {
-        liftsFences = true;
+        fences.liftsFences = true;
         long deadlineNanos = loop.getNanos() + Duration.ofSeconds(60).toNanos();
         while (!loop.runUntil(
                 () -> stream.getProgress().checkpointId() > fence.getMaxCheckpointId(), Duration.ofMillis(10))) {
@@ -175,61 +203,5 @@ class FencedStreamTest extends ScenarioTestBase {
         assertThat(stream.checker.hasConverged())
                 .as("the first checkpoint above the fence equals the source")
                 .isTrue();
-    }
-
-    /** Fences the stream, and lets it reach that fence. */
-    private StreamFence addFence() {
-        replaceFence();
-        loop.runFor(Duration.ofSeconds(1));
-        simulation.sendStamp(new Stamp.CheckpointRequest("other", 1, loop.getNanos()));
-        loop.runFor(Duration.ofSeconds(1));
-        return getFence();
-    }
-
-    /** Sets a fence at the current counter. No bump passes that fence before every node knows it. */
-    private void replaceFence() {
-        simulation.dropsStamps = true;
-        loop.scheduleTask(
-                Duration.ofMillis(200),
-                () -> simulation.metadata.updateEpoch(
-                        epoch -> {
-                            var sentinel = (SentinelDocument) SentinelDocument.parse(source.getLastCommit().sentinel);
-                            long generation = epoch.findFence(stream.id.getOnlyShard())
-                                    .map(StreamFence::generation)
-                                    .orElse(0L);
-                            return new SentinelEpoch(
-                                    epoch.epoch(),
-                                    epoch.firstCounter(),
-                                    epoch.ceiling(),
-                                    epoch.installed(),
-                                    List.of(new StreamFence(
-                                            stream.id.getOnlyShard(),
-                                            sentinel.getCheckpointCounter(),
-                                            generation + 1,
-                                            false)));
-                        },
-                        () -> loop.scheduleTask(Duration.ofMillis(200), () -> simulation.dropsStamps = false)));
-    }
-
-    private StreamFence getFence() {
-        return simulation
-                .metadata
-                .getLatestEpoch()
-                .findFence(stream.id.getOnlyShard())
-                .orElseThrow();
-    }
-
-    /** Passes each check for lost data, and lifts the fence that the stream has reached once {@code liftsFences} is set. */
-    private void superviseLeader() {
-        StreamProtocol protocol = stream.getLeader().protocol;
-        DataLossGate.Check check = protocol.getDataLossGate().getDueCheck();
-        if (check != null) {
-            protocol.getDataLossGate().recordPassedCheck(check, Long.MAX_VALUE);
-        }
-        StreamFence fence = protocol.getFenceToLift();
-        if (liftsFences && fence != null) {
-            simulation.metadata.updateEpoch(epoch -> epoch.liftFence(fence), () -> {});
-        }
-        loop.scheduleTask(Duration.ofMillis(20), this::superviseLeader);
     }
 }

@@ -202,6 +202,10 @@ final class AnswerGate {
         failures.recordSuccess();
     }
 
+    RoundTracker getRounds() {
+        return rounds;
+    }
+
     void logReferenceKeys() {
         referenceKeys.values().forEach(ReferenceKey::logKey);
     }

@@ -254,6 +254,14 @@ final class CatalogMonitor {
         truncations.observeSentinel();
     }
 
+    /** Requests a round after the lift of {@code liftedGeneration} if one is needed. Returns {@link RoundTracker#getListedGeneration}. */
+    long observeLift(long liftedGeneration, long nowNanos) {
+        if (pollHealth.hasSilentChanges() && sequencer.hasUnlistedCollections()) {
+            answers.getRounds().requestRoundAfterLift(liftedGeneration, nowNanos);
+        }
+        return answers.getRounds().getListedGeneration();
+    }
+
     /** Returns whether a checkpoint could show later writes beside the rows of a collection that a round has found dropped. */
     boolean isReplacementSuspected() {
         return isReplacementSuspected;

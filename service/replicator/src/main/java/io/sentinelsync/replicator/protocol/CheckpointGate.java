@@ -21,12 +21,17 @@ import io.sentinelsync.stream.StreamState;
  *
  * <p>A stream whose checks are slow is fenced again before its check ends, and its latest sentinel event is then above the next
  * fence. The stream therefore publishes the last event that it proposed, which is below that fence. The later operations stay unpublished.
+ *
+ * <p>A listing cannot vouch for an earlier event if the rules can select a collection that the stream has not scanned; see {@link
+ * IncompleteCheckpoints}. The checkpoint must then also follow a listing that follows the lift: that of the check, or that of a round which the
+ * stream requests when it learns of the lift. Without that round, a lagging stream would have its next fence before any such event.
  */
 final class CheckpointGate {
     private static final long NO_PROPOSAL = 0;
 
     private final Sequencer sequencer;
     private final CheckpointRecorder recorder;
+    private final BarrierScheduler barriers;
 
     /** The checkpoint counter of the last sentinel event that was proposed, until it is published or withdrawn. */
     private long proposedCounter = NO_PROPOSAL;
@@ -40,9 +45,17 @@ final class CheckpointGate {
     /** A check must follow this checkpoint counter: the first that was proposed above that fence, at the end of a snapshot, or at the end of another shard's. */
     private long requiredCheckCounter;
 
-    CheckpointGate(Sequencer sequencer, CheckpointRecorder recorder, IndexReader appliedIndex) {
+    /** Later sentinel events follow a listing of only scanned collections, which has followed the lift of this generation. */
+    private long listedGeneration;
+
+    /** Whether the proposal can lack a collection that was renamed into the rules before the lift. */
+    private boolean isProposalUnlisted;
+
+    CheckpointGate(
+            Sequencer sequencer, CheckpointRecorder recorder, BarrierScheduler barriers, IndexReader appliedIndex) {
         this.sequencer = sequencer;
         this.recorder = recorder;
+        this.barriers = barriers;
         long storedCounter = StoredCheckpoints.readRequiredCheck(appliedIndex);
         if (CheckpointIds.fromCounter(storedCounter) > sequencer.getLoggedCheckpointId()) {
             requiredCheckCounter = storedCounter;
@@ -58,11 +71,20 @@ final class CheckpointGate {
         }
     }
 
+    /** Reports that the sentinel event which was just observed follows a successful round after the lift of {@code generation}. */
+    void observeListing(long generation) {
+        listedGeneration = Math.max(listedGeneration, generation);
+    }
+
     /**
      * Proposes {@code sentinel}, which was just observed and must follow the lift of the fence with {@code passedGeneration}.
      * That generation is 0 if the event is the first checkpoint above no fence.
      */
     void proposeCheckpoint(SentinelDocument sentinel, long passedGeneration) {
+        if (isProposalUnlisted) {
+            recorder.withdrawProposals();
+        }
+        isProposalUnlisted = passedGeneration > listedGeneration && sequencer.hasUnlistedCollections();
         recorder.addProposal(sentinel);
         if (!hasProposal() && sequencer.getState() != StreamState.STREAMING) {
             requiredCheckCounter = sequencer.getHighestCounter();
@@ -82,6 +104,7 @@ final class CheckpointGate {
 
     void withdrawProposal() {
         proposedCounter = NO_PROPOSAL;
+        isProposalUnlisted = false;
         recorder.withdrawProposals();
         sequencer.setAwaitedCheckCounter(0);
     }
@@ -94,6 +117,13 @@ final class CheckpointGate {
             return false;
         }
         if (sequencer.getCheckedCounter() < requiredCheckCounter) {
+            return false;
+        }
+        listedGeneration = Math.max(listedGeneration, fenceGeneration);
+        if (isProposalUnlisted && !sequencer.isLatestAndComplete(proposedCounter)) {
+            // Only the latest event is known to follow the check's listing and the scans that it has caused.
+            withdrawProposal();
+            barriers.requestSentinelEvent();
             return false;
         }
         sequencer.createCheckpoint(proposedCounter);

@@ -74,6 +74,11 @@ final class FenceTracker {
         return counter <= fence.ceiling() ? fence.generation() - 1 : fence.generation();
     }
 
+    /** Returns the last generation whose lift {@link #admitCheckpoint} has seen, or 0. */
+    long getLiftedGeneration() {
+        return awaitedGeneration;
+    }
+
     /** Returns the fence that has prevented the last checkpoint, unless it is lifted already. */
     @Nullable
     StreamFence getFenceToLift() {

@@ -54,6 +54,12 @@ final class RoundTracker {
     private long requestedCounter;
     private long verifiedCounter;
 
+    /** The last fence generation after whose lift a round was requested, and that round's nonce. */
+    private long liftedGeneration;
+
+    private long liftRoundNonce;
+    private long listedGeneration;
+
     RoundTracker(
             Sequencer sequencer,
             Supplier<@Nullable CatalogState> catalogState,
@@ -68,6 +74,14 @@ final class RoundTracker {
     /** Reports the sentinel event that the sequencer has just applied. Returns whether its round found a replaced collection. */
     boolean observeSentinel(SentinelDocument sentinel) {
         RoundResult result = effects.findRoundResult(sentinel.nonce());
+        if (liftedGeneration > listedGeneration
+                && sentinel.requests().stream()
+                        .anyMatch(request -> request.isRoundRequest() && request.nonce() == liftRoundNonce)) {
+            CatalogExpectation current = findExpectation();
+            if (current != null && result.heldHashes().contains(current.getHash())) {
+                listedGeneration = liftedGeneration;
+            }
+        }
         if (!pendingRounds.isEmpty()) {
             sentinel.requests().stream()
                     .filter(Stamp.CheckpointRequest::isRoundRequest)
@@ -86,6 +100,22 @@ final class RoundTracker {
     /** Returns the counter of a sentinel event that a successful round has followed, or 0. */
     long getVerifiedCounter() {
         return verifiedCounter;
+    }
+
+    /** Asks for one round after the lift of the fence with {@code generation}; see {@link CheckpointGate}. */
+    void requestRoundAfterLift(long generation, long nowNanos) {
+        CatalogExpectation current = generation > liftedGeneration ? findExpectation() : null;
+        if (current != null) {
+            liftedGeneration = generation;
+            liftRoundNonce = barriers.createNonce();
+            registerExpectation(current, nowNanos);
+            effects.requestRound(liftRoundNonce);
+        }
+    }
+
+    /** Returns the last generation for which the bump of {@link #requestRoundAfterLift} has arrived with a successful round, or 0. */
+    long getListedGeneration() {
+        return listedGeneration;
     }
 
     /** Registers an expectation that has changed, or that the writer would soon discard. */

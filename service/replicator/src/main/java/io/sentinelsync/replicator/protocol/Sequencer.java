@@ -298,6 +298,17 @@ final class Sequencer {
         incomplete.setLastUnlistedId(CheckpointIds.fromCounter(highestCounter));
     }
 
+    /** Returns whether the last sentinel event can lack documents that a rename has brought. */
+    boolean hasUnlistedCollections() {
+        return !incomplete.isComplete(CheckpointIds.fromCounter(highestCounter), false);
+    }
+
+    /** Returns whether {@code checkpointCounter} is that of the last sentinel event, and {@link #markCheckpointsIncomplete} has not followed it. */
+    boolean isLatestAndComplete(long checkpointCounter) {
+        return checkpointCounter == highestCounter
+                && incomplete.isComplete(CheckpointIds.fromCounter(checkpointCounter), true);
+    }
+
     /** Answers every covered request of a source that reports all changes. */
     void answerAllRequests() {
         incomplete.setLastUnlistedId(0);

@@ -114,7 +114,7 @@ public final class StreamProtocol {
         barriers = new BarrierScheduler(shardId, random, effects);
         fences = new FenceTracker(shardId, barriers);
         recorder = new CheckpointRecorder(shardId, ruleSet, sequencer, appliedIndex, effects);
-        checkpoints = new CheckpointGate(sequencer, recorder, appliedIndex);
+        checkpoints = new CheckpointGate(sequencer, recorder, barriers, appliedIndex);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, shardId.getCount(), appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
@@ -583,7 +583,9 @@ public final class StreamProtocol {
     private boolean admitCheckpoint(SentinelEpoch known, long counter, long nowNanos) {
         boolean isChecked =
                 dataLossGate.admitCheckpoint(known.findFence(shardId).orElse(null));
-        return fences.admitCheckpoint(known, counter, nowNanos) && isChecked;
+        boolean isAdmitted = fences.admitCheckpoint(known, counter, nowNanos);
+        checkpoints.observeListing(monitor.observeLift(fences.getLiftedGeneration(), nowNanos));
+        return isAdmitted && isChecked;
     }
 
     private void startReads(SentinelDocument sentinel, long nowNanos) {
