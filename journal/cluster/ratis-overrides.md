@@ -49,7 +49,10 @@ which both followers campaigned in the same tick.
 
 ## An append that never completed
 
-`RandomFaultTest` failed once on a loaded machine, because one append neither succeeded nor failed. Its log showed that Ratis's state machine updater had ended with `available = -4 < 0`, while its leader was stepping down.
-The stack shows that `PendingRequests` had removed the request from its map and then failed to release its permit, presumably because the step-down had just closed that semaphore. Nothing then completes the request.
+`RandomFaultTest` failed once on a loaded machine, because one append neither succeeded nor failed. Ratis's state machine updater had logged `available = -4 < 0` while its leader was stepping down.
+`PendingRequests` had removed the request from its map, and then failed to release its permit, because the step-down had just closed that semaphore. Nothing then completes the request.
 
-`LeaderOperations` now fails every request that is still pending when the server has stopped. The race has no deterministic test, so this fix was not seen to make a failing run pass.
+**A wrong guess.** The first fix failed the pending requests when the server had stopped, because we took the exception to have ended the updater. `LostRequestTest` closes the semaphore during an apply, and
+showed that Ratis only logs the exception. The server keeps running, so that append was still pending after 60 s.
+
+`LeaderOperations` now fails its pending requests whenever Ratis stops a leader. The lost entry has committed, which `NOT_LEADER` allows: a stream's leader stops and its successor reads the log, and the metadata recognizes a repeated command by its ID.

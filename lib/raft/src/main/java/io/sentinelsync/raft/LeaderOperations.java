@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
@@ -60,7 +61,7 @@ final class LeaderOperations {
     private final AtomicLong callSequence = new AtomicLong();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final AtomicInteger pendingCount = new AtomicInteger();
-    private final Map<Long, CompletableFuture<RaftClientReply>> pendingRepliesByCallId = new ConcurrentHashMap<>();
+    private final Set<CompletableFuture<RaftClientReply>> pendingReplies = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean transferring = new AtomicBoolean();
     private final CoalescedRead<Long> noOps = new CoalescedRead<>(this::appendNoOp);
     private final CoalescedRead<Boolean> heartbeatRounds = new CoalescedRead<>(this::confirmTerm);
@@ -115,9 +116,12 @@ final class LeaderOperations {
         }));
     }
 
-    /** Call it once the server has stopped. Ratis can lose a request that it applies while it steps down. */
+    /** Call it after Ratis has failed its requests at a step-down or a stop. It loses one that it is applying at that moment. */
     void failPendingRecords() {
-        pendingRepliesByCallId.values().forEach(reply -> reply.completeExceptionally(createNotLeaderError(null)));
+        for (CompletableFuture<RaftClientReply> reply : pendingReplies) {
+            pendingReplies.remove(reply);
+            reply.completeExceptionally(createNotLeaderError(null));
+        }
     }
 
     /** Commits a record, because Ratis's own linearizable read can skip the quorum check on a deposed leader. */
@@ -336,17 +340,25 @@ final class LeaderOperations {
                 .setMessage(() -> data)
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
+        // A separate future, because Ratis asserts that only it completes its own. It is added first, so that no
+        // step-down misses it.
+        var reply = new CompletableFuture<RaftClientReply>();
+        pendingReplies.add(reply);
+        BiConsumer<@Nullable RaftClientReply, @Nullable Throwable> completeReply = (value, failure) -> {
+            pendingReplies.remove(reply);
+            if (failure == null) {
+                reply.complete(value);
+            } else {
+                reply.completeExceptionally(failure);
+            }
+        };
         try {
-            CompletableFuture<RaftClientReply> reply =
-                    ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
-            long callId = request.getCallId();
-            pendingRepliesByCallId.put(callId, reply);
             Futures.onCompletion(
-                    reply, (value, failure) -> pendingRepliesByCallId.keySet().remove(callId));
-            return reply;
+                    ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request), completeReply);
         } catch (IOException | RuntimeException e) {
-            return failedFuture(e);
+            completeReply.accept(null, e);
         }
+        return reply;
     }
 
     private CompletableFuture<Bytes> extractResult(CompletableFuture<RaftClientReply> pendingReply) {

@@ -92,7 +92,6 @@ final class RatisMember {
         // RaftServer.close() does not wait for its division, which would keep the directory locked.
         division.close();
         server.close();
-        leader.failPendingRecords();
         return stateIndex;
     }
 

@@ -224,6 +224,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     @Override
     public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        member.getLeaderOperations().failPendingRecords();
         // Ratis holds its server lock here, which an apply that appends would wait for.
         group.getHost().pool().execute(this::announceLeadership);
     }

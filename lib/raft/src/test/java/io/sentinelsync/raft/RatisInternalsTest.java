@@ -41,7 +41,7 @@ class RatisInternalsTest {
                 Arguments.of(
                         "impl/LeaderStateImpl",
                         "71ba15c0a793",
-                        "LeaderOperations and RemovalGate: the steps of a membership change, and the promotion of a joining member; PipelinedAppender: what a reply advances"),
+                        "LeaderOperations and RemovalGate: the steps of a membership change, and the promotion of a joining member, and that each stop of a leader calls notifyNotLeader; PipelinedAppender: what a reply advances"),
                 Arguments.of(
                         "impl/LeaderElection",
                         "3db2dcdb9351",
