@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three gateways' stores, recorders and pruners behind real RPC. The test supplies the observations and their times. */
 class ClientListTest {
@@ -171,6 +172,19 @@ class ClientListTest {
         assertThat(page.clients()).extracting(ListedClient::userId).containsExactly("ben");
         assertThat(page.missingNodes()).containsExactly(gateways.get(1).id);
         assertThat(page.warning()).contains("incomplete", "gateway-1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the gateway that served a client stores its entry.",
+            withExceptions = AssertionError.class)
+    void listsOfflineClientOfRemovedGateway() {
+        gateways.get(1).recordClients(nowMillis, createOffline("ana", getHoursAgo(5)));
+
+        metadata.update((view, changes) -> changes.remove(NodeRecord.TABLE.getKey(gateways.get(1).id)))
+                .join();
+
+        assertThat(listClients(0, 10)).extracting(ListedClient::userId).containsExactly("ana");
     }
 
     @Test

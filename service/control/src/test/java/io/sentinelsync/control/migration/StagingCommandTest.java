@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.RuleSets.DeployResult;
+import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.StreamStatus.StagingProgress;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator's commands and the coordinator's steps around a staged deployment. */
 class StagingCommandTest {
@@ -134,6 +136,37 @@ class StagingCommandTest {
 
         assertThat(next.active().getLatestRules().staging()).isNull();
         assertThat(next.getHeldRules().reason()).contains("node1");
+    }
+
+    /** Removals are operations too, and a stream whose disks are in their reserve cannot log them. */
+    @Test
+    void requiresTwiceTheDiskReserveForAStagingThatAddsNoRows() {
+        long totalBytes = 100L << 30;
+        long requiredBytes = 2 * DiskBudget.computeReserveBytes(totalBytes);
+        var nodeId = new NodeId("node1");
+
+        assertThat(StagingCosts.findDiskShortage(
+                        List.of(new ClusterResources.Disk(nodeId, requiredBytes, totalBytes)), 0))
+                .isEmpty();
+        assertThat(StagingCosts.findDiskShortage(
+                        List.of(new ClusterResources.Disk(nodeId, requiredBytes - 1, totalBytes)), 0))
+                .isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The disks are checked only until the scan is complete.",
+            withExceptions = AssertionError.class)
+    void cancelsAHeldStagingBeforeADiskReachesItsReserve() {
+        completeScan(List.of("Rows would be lost."));
+
+        RuleSetState next = StagingPlanner.planStep(
+                getState(),
+                new StagingPlanner.Observation(
+                        createProgress(COMPLETED_OP_ID, false), COMPLETED_OP_ID, "The disk is nearly full."),
+                state -> Optional.empty());
+
+        assertThat(next.active().getLatestRules().staging()).isNull();
     }
 
     @Test

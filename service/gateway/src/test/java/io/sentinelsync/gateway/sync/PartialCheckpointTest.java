@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs have priority 1, and notices priority 3. {@link SimulatedClient} checks the rows and the rules of each partial checkpoint. */
 class PartialCheckpointTest {
@@ -183,6 +184,42 @@ class PartialCheckpointTest {
         assertThat(syncClient.receivedWrites.stream().flatMap(List::stream))
                 .noneMatch(SyncLine.PartialComplete.class::isInstance);
         assertThat(syncClient.client.getStoredBucketNames()).noneMatch(OriginMarkers::isMarker);
+    }
+
+    @Test
+    void sendsPartialCheckpointAfterClientHasAppliedChangeOfRules() {
+        changeRulesAndStartLargeCheckpoint(false);
+
+        assertThat(syncClient.client.getPartialRows()).containsKey("jobs/urgent");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A gateway cannot see that an SDK has skipped a checkpoint; see journal/gateway/partial-checkpoints.md",
+            withExceptions = AssertionError.class)
+    void mixesNoRulesIfClientSkipsChangeOfRulesBecauseOfUnconfirmedEdit() {
+        changeRulesAndStartLargeCheckpoint(true);
+    }
+
+    /** The answer to the edit arrives after the next announcement, at which an SDK discards the checkpoint that it has not applied. */
+    private void changeRulesAndStartLargeCheckpoint(boolean hasUnconfirmedEdit) {
+        connectClient();
+        syncClient.hasUnconfirmedEdit = hasUnconfirmedEdit;
+        simulation.firstStream.changeRules();
+        simulation.firstStream.finishResnapshot();
+        simulation.publishCheckpoint();
+        simulation.advanceTime(5_000);
+
+        simulation.source.writeDocument("jobs", "urgent", "ana", "repair");
+        IntStream.range(0, NOTICE_COUNT)
+                .forEach(index -> simulation.source.writeDocument("notices", "id" + index, "ana", "text".repeat(50)));
+        syncClient.remainingLineCount = 1;
+        simulation.publishCheckpoint();
+        syncClient.hasUnconfirmedEdit = false;
+        syncClient.remainingLineCount = Integer.MAX_VALUE;
+        syncClient.setPaused(false);
+        simulation.advanceTime(5_000);
     }
 
     private void connectClient() {

@@ -45,6 +45,9 @@ final class SimulatedClient {
     /** The time that the link needs for each line. */
     int lineDelayMillis;
 
+    /** While this is set, the client downloads checkpoints but applies none, as an SDK does until it has the answer to its edit. */
+    boolean hasUnconfirmedEdit;
+
     int partialCheckpointCount;
 
     /** Counts the announcements of a higher checkpoint that directly follow a partial one and its data. */
@@ -199,8 +202,8 @@ final class SimulatedClient {
                         .as("rows of %s at checkpointId=%d (I6)", userId, client.getCheckpointId())
                         .isEqualTo(simulation.source.computeExpectedRows(userId, client.getCheckpointId()));
                 partialCheckpointId = 0;
-                shownRules = getAnnouncedRules();
-            } else if (line instanceof SyncLine.PartialComplete partial) {
+                shownRules = hasUnconfirmedEdit ? shownRules : getAnnouncedRules();
+            } else if (line instanceof SyncLine.PartialComplete partial && !hasUnconfirmedEdit) {
                 partialCheckpointId = partial.checkpointId();
                 checkPartialCheckpoint();
             }

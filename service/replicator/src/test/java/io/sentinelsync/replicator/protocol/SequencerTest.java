@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SequencerTest {
     private static final Stamp.CheckpointRequest REQUEST = new Stamp.CheckpointRequest("default", 1, 2);
@@ -208,6 +209,35 @@ class SequencerTest {
                 .containsExactly("second");
     }
 
+    @Test
+    void ordersDocumentsWithSameRowIdByTheirWritesInOneShard() {
+        assertLaterDocumentHasHigherOpId(sequencer);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each stream shard numbers its own operations between two sentinel events.",
+            withExceptions = AssertionError.class)
+    void ordersDocumentsWithSameRowIdByTheirWritesAcrossShards() {
+        Sequencer otherShard = createSequencer();
+        otherShard.observeSentinel(new SentinelDocument(1, 10, 10, List.of(), List.of()));
+
+        assertLaterDocumentHasHigherOpId(otherShard);
+    }
+
+    /** Of two versions of a row, a client shows the one with the higher operation ID. {@code laterShard} owns the later document's bucket. */
+    private void assertLaterDocumentHasHigherOpId(Sequencer laterShard) {
+        sequencer.applyChange(createDocument("earliest", "first"));
+        sequencer.applyChange(createDocument("earlier", "first"));
+        long earlierOpId = sequencer.getLastOpId();
+        List<Row> rows = List.of(createRow("second", "later"));
+
+        laterShard.applyChange(
+                new EvaluatedDocument("orders", Bytes.fromUtf8("other key"), rows, IndexRecords.encodeRows(rows), 1));
+
+        assertThat(laterShard.getLastOpId()).isGreaterThan(earlierOpId);
+    }
+
     private List<String> listResentBuckets(List<Row> previous, List<Row> current) {
         sequencer.applyDifference(
                 Bytes.fromUtf8("key"), IndexRecords.encodeRows(previous), IndexRecords.encodeRows(current), current);
@@ -232,8 +262,8 @@ class SequencerTest {
         return gate;
     }
 
-    private static int computeBucketChecksum(String... contents) {
-        var newSequencer = new Sequencer(
+    private static Sequencer createSequencer() {
+        return new Sequencer(
                 new ShardId(100),
                 "default",
                 StreamProgress.INITIAL,
@@ -241,6 +271,10 @@ class SequencerTest {
                 bucket -> true,
                 answer -> {},
                 request -> {});
+    }
+
+    private static int computeBucketChecksum(String... contents) {
+        Sequencer newSequencer = createSequencer();
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
         return newSequencer.finishEntry(0, null).operations().stream()
                 .mapToInt(Operation::checksum)
