@@ -34,6 +34,19 @@ A document that one query rejects has no rows at all, so the two versions can di
 
 Over 1,000 such keys, the switch scans their collections, and confirmations wait. The checks hold that too.
 
+### Reloads
+
+The first version published a collection that only the staged rules read as soon as its second scan had ended, in the middle of a reload.
+
+| Option | Result |
+|---|---|
+| A second `ReloadWait` | Rejected by reading. It skips events to keep rows that clients have, and no client has these |
+| Wait while any added collection grows quickly | Rejected by reading. Without an earlier rate, a busy application looks like a load. So a load that began before the deployment is still published as it is |
+| **Scan as before, and only withhold the completion** | Built. It changes no row. The staging state has the collections and their earlier rates, so a new leader continues the wait, with a new `max_reload_wait` |
+
+A model tester found the same fault in migrations: a candidate whose first snapshot followed the drop moved every user from 200 rows to 130, while the old stream waited for the reload. A migration now neither runs its checks nor moves
+users forward while the old stream reports `RELOAD_PENDING`. It does while that stream is stalled or has no leader, because a migration must be able to leave a broken stream.
+
 ### Row counts with stream shards
 
 One row counts a document for its table. While rules are staged, the rows that both versions have come first, so each version has exactly one such row. After the switch, that can be another row than a fresh evaluation chooses.

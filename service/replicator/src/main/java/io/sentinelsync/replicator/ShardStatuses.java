@@ -22,6 +22,11 @@ public record ShardStatuses(List<StreamStatus> statuses) {
         return statuses.get(shardId.getIndex());
     }
 
+    /** Returns whether a shard postpones the scan of a collection that may be being reloaded. */
+    public boolean isWaitingForReload() {
+        return statuses.stream().anyMatch(status -> status.reasonCode().equals(ReplicatorError.RELOAD_PENDING.name()));
+    }
+
     /** Returns the index of the shard for which clients wait longest. */
     public int findSlowestIndex() {
         return statuses.indexOf(Collections.min(statuses, PROGRESS));

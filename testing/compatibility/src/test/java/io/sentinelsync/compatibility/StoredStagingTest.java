@@ -36,13 +36,18 @@ class StoredStagingTest {
                 4,
                 5,
                 6);
-        var state = new StagingState(4, plan, 7, true);
+        var state = new StagingState(4, plan, 7, true, Map.of());
+        var reloading = new StagingState(4, plan, 0, false, Map.of("jobs", 9L));
         var positions = new SweepPositions(Map.of("jobs", DocumentKey.BEFORE_ALL));
         Bytes disputed = IndexRecords.encodeRows(
                 List.of(IndexRecords.createDisputeRow("cause"), new Row("a[]", Bytes.fromUtf8("key"), Bytes.EMPTY, 8)));
         Bytes indexKey = IndexKeys.encodeDocumentKey("jobs", DocumentKey.BEFORE_ALL);
 
         assertThat(Json.decode(Json.encode(history), RulesHistory.class)).isEqualTo(history);
+        assertThat(List.of(state, reloading))
+                .allSatisfy(expected -> assertThat(
+                                StagingState.decode(expected.toIndexChange().value()))
+                        .isEqualTo(expected));
         StoredSamples.assertLinesUnchanged(
                 "staging.txt",
                 List.of(
@@ -52,6 +57,7 @@ class StoredStagingTest {
                         new IndexChange(IndexKeys.toDisputeKey(indexKey), IndexRecords.encodeDisputeCause(disputed))
                                 .toString(),
                         new IndexChange(indexKey, disputed).toString(),
-                        new IndexChange(indexKey, IndexRecords.PLACEHOLDER).toString()));
+                        new IndexChange(indexKey, IndexRecords.PLACEHOLDER).toString(),
+                        reloading.toIndexChange().toString()));
     }
 }

@@ -17,7 +17,10 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stages rules in a stream that serves the collections {@code orders} and {@code parts} in the first owner's bucket. */
 @ParameterizedClass(name = "seed={0}")
@@ -31,6 +34,8 @@ class StagedRulesTest {
     private static final int SECOND_OWNER = 2;
     private static final int THIRD_OWNER = 4;
     private static final int BOTH_OWNERS = FIRST_OWNER | SECOND_OWNER;
+    private static final int MAX_KEY_COUNT = 200;
+    private static final Duration LOAD_INTERVAL = Duration.ofMillis(80);
     private static final String SERVED_BUCKET = "owner0";
     private static final CollectionFilter SERVED = CollectionFilter.of(List.of(ORDERS, PARTS), List.of());
     private static final CollectionFilter WITH_LOGS = CollectionFilter.of(List.of(ORDERS, PARTS, LOGS), List.of());
@@ -205,6 +210,91 @@ class StagedRulesTest {
         assertThat(stream.getProgress().resnapshotCount()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesOnlyAfterTheReloadOfAStagedCollection(boolean changesLeader) {
+        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
+        dropLogs();
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+
+        for (int id = 0; id < 2 * DOCUMENT_COUNT; id++) {
+            loadLog(id);
+            if (changesLeader && id == DOCUMENT_COUNT) {
+                stream.getLeader().crashLeader();
+                stream.electLeader();
+            }
+            assertThat(stream.isStagingComplete())
+                    .as("complete after id=%d", id)
+                    .isFalse();
+        }
+        assertThat(stream.findStagingState().orElseThrow().plan().reason().code())
+                .isEqualTo("RELOAD_PENDING");
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
+                .isTrue();
+        switchAndConverge();
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void answersRequestsDuringTheReloadOfAStagedCollectionUntilAnOperatorEndsTheWait() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        dropLogs();
+        keepLoadingLogs(0);
+        assertRequestIsAnswered();
+        assertThat(stream.isStagingComplete()).isFalse();
+
+        assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
+                .isTrue();
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(5)))
+                .isTrue();
+    }
+
+    @Test
+    void doesNotWaitForTheUsualInsertsIntoAStagedCollectionAfterItsDrop() {
+        keepLoadingLogs(DOCUMENT_COUNT);
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        loop.runFor(Duration.ofSeconds(6));
+
+        dropLogs();
+        simulation.runUntil(() -> !stream.isStagingComplete());
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without an earlier rate of inserts, a load looks like a busy application.",
+            withExceptions = AssertionError.class)
+    void waitsForALoadThatBeganBeforeTheStaging() {
+        dropLogs();
+        keepLoadingLogs(0);
+        loop.runFor(Duration.ofSeconds(1));
+
+        stream.stageRules(WITH_LOGS, SECOND_LOGS, 0);
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
+                .isFalse();
+    }
+
+    @Test
+    void waitsForAReloadThatBeginsAfterTheDecisionToSwitch() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        source.moveCollection(LOGS, null, true);
+        simulation.exemptCollection(LOGS);
+        stream.switchToStagedRules();
+
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            loadLog(id);
+            assertThat(stream.getProgress().rules().published())
+                    .as("the published revision after id=%d", id)
+                    .isLessThan(stream.getLatestRules().revision());
+        }
+        simulation.awaitConvergence();
+    }
+
     @Test
     void publishesNoRowsOfAStagedCollectionThatWasTruncatedBeforeTheSwitch() {
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
@@ -272,6 +362,21 @@ class StagedRulesTest {
         simulation.awaitConvergence();
 
         assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+    }
+
+    private void dropLogs() {
+        source.moveCollection(LOGS, null, loop.drawChance(0.5));
+        simulation.exemptCollection(LOGS);
+    }
+
+    private void loadLog(int id) {
+        source.putDocument(LOGS, id, SECOND_OWNER, false);
+        loop.runFor(LOAD_INTERVAL);
+    }
+
+    private void keepLoadingLogs(int id) {
+        source.putDocument(LOGS, id, SECOND_OWNER, false);
+        loop.scheduleTask(LOAD_INTERVAL, () -> keepLoadingLogs((id + 1) % MAX_KEY_COUNT));
     }
 
     private void startEndlessStaging(CollectionFilter collections, Map<String, Integer> masks) {

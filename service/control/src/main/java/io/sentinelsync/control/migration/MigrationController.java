@@ -238,12 +238,13 @@ public final class MigrationController implements AutoCloseable {
             return new StreamHealth(
                     false,
                     false,
+                    false,
                     isLost,
                     // A stream without a log cannot be sealed, but it publishes nothing more either.
                     loss == StreamLoss.LOG ? fenceLostStream(stream) : readFinalCheckpointId(stream));
         }
         if (!isMigrating || isLost) {
-            return new StreamHealth(false, false, isLost, OptionalLong.empty());
+            return new StreamHealth(false, false, false, isLost, OptionalLong.empty());
         }
         var replicator = new ReplicatorClient(cluster);
         ShardStatuses statuses = replicator.getStatuses(stream).join();
@@ -252,6 +253,7 @@ public final class MigrationController implements AutoCloseable {
                 isCurrent(status),
                 stream.listShards().stream()
                         .anyMatch(shardId -> isBlocked(replicator, shardId, statuses.getStatus(shardId))),
+                statuses.isWaitingForReload(),
                 false,
                 OptionalLong.empty());
     }

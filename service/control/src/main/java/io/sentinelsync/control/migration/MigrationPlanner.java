@@ -21,10 +21,16 @@ final class MigrationPlanner {
      *
      * @param isCurrent it publishes checkpoints with little lag
      * @param isBlocked it is stalled for a cause that the end of the migration can remove, such as a full disk
+     * @param isWaitingForReload it keeps the rows of a dropped collection until that is no longer being loaded
      * @param isLost its log or one of its partitions has no copy left
      * @param finalCheckpointId once it can publish no more, a bound on its checkpoint IDs
      */
-    record StreamHealth(boolean isCurrent, boolean isBlocked, boolean isLost, OptionalLong finalCheckpointId) {}
+    record StreamHealth(
+            boolean isCurrent,
+            boolean isBlocked,
+            boolean isWaitingForReload,
+            boolean isLost,
+            OptionalLong finalCheckpointId) {}
 
     /** Moves fast, because the clients of a lost stream receive nothing. */
     private static final Migration.Pace REBUILD_PACE = new Migration.Pace(5, 0);
@@ -81,6 +87,10 @@ final class MigrationPlanner {
             return endMigration(state, migration, 0);
         }
         if (candidate.highestPermille() == 0 && state.getHoldReason() != null) {
+            return state;
+        }
+        if (distance > 0 && activeHealth.isWaitingForReload()) {
+            // A candidate whose first snapshot followed the drop publishes the partly loaded collection.
             return state;
         }
         // A manual migration is checked early, so that the status reports a fault, and again before its first move.

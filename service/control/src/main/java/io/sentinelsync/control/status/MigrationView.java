@@ -75,7 +75,8 @@ public record MigrationView(
                 + (progress.problem().isEmpty() ? "" : ". " + progress.problem());
     }
 
-    static MigrationView fromCandidate(RuleSetState ruleSet, Candidate candidate, StreamState state) {
+    static MigrationView fromCandidate(
+            RuleSetState ruleSet, Candidate candidate, StreamState state, boolean isActiveWaitingForReload) {
         Migration migration = candidate.migration();
         long remainingSeconds = (long) Math.ceil(Math.abs(migration.targetPermille() - candidate.permille())
                 * migration.pace().migrationSeconds()
@@ -89,12 +90,13 @@ public record MigrationView(
                 ruleSet.promotesCandidate() && !ruleSet.isSealing() ? candidate.getRollbackSeconds() : null,
                 ruleSet.getHoldReason(),
                 ruleSet.getHoldReason() == null
-                        ? describeProgress(candidate, state, remainingSeconds)
+                        ? describeProgress(candidate, state, isActiveWaitingForReload, remainingSeconds)
                         : "Held until confirmed",
                 RuleSetMessages.describeMigrationSteps(ruleSet, candidate));
     }
 
-    private static String describeProgress(Candidate candidate, StreamState state, long remainingSeconds) {
+    private static String describeProgress(
+            Candidate candidate, StreamState state, boolean isActiveWaitingForReload, long remainingSeconds) {
         Migration migration = candidate.migration();
         int distance = migration.targetPermille() - candidate.permille();
         String share = formatPercent(candidate.permille());
@@ -104,6 +106,10 @@ public record MigrationView(
         }
         if (distance > 0 && state != StreamState.STREAMING) {
             return "At %s of users; migrates to %s once the stream is streaming".formatted(share, target);
+        }
+        if (distance > 0 && isActiveWaitingForReload) {
+            return "At %s of users; migrates to %s once the old stream's wait for a reload has ended"
+                    .formatted(share, target);
         }
         if (distance > 0 && candidate.highestPermille() == 0 && !migration.confirmed()) {
             return "Comparing the two versions before any user moves";

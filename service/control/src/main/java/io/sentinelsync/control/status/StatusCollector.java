@@ -1,5 +1,6 @@
 package io.sentinelsync.control.status;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -106,7 +107,11 @@ public final class StatusCollector {
                 callNodes(NodeReporter.GET_REPORT, true).join();
         List<StreamView> streams = statuses.entrySet().stream()
                 .map(stream -> describeStream(
-                        metadata, stream.getKey(), stream.getValue().join(), reports.values(), spools.join()))
+                        metadata,
+                        stream.getKey(),
+                        Maps.transformValues(statuses, CompletableFuture::join),
+                        reports.values(),
+                        spools.join()))
                 .sorted(Comparator.comparing(StreamView::ruleSet).thenComparing(StreamView::role))
                 .toList();
         List<NodeView> nodes = metadata.list(NodeRecord.TABLE).stream()
@@ -216,9 +221,10 @@ public final class StatusCollector {
     private StreamView describeStream(
             MetadataView metadata,
             StreamRecord stream,
-            ShardStatuses statuses,
+            Map<StreamRecord, ShardStatuses> statusesByStream,
             Collection<NodeReport> reports,
             List<SpoolView> spools) {
+        ShardStatuses statuses = requireNonNull(statusesByStream.get(stream));
         StreamStatus status = statuses.mergeStatuses();
         List<ShardView> shards = stream.listShards().stream()
                 .map(shardId -> ShardView.fromStatus(metadata, shardId, statuses.getStatus(shardId)))
@@ -259,7 +265,12 @@ public final class StatusCollector {
                 SpoolConditions.computeResumableSeconds(status, tokenExpiresInSeconds, spools),
                 isActive || candidate == null
                         ? MigrationView.fromActive(ruleSet, status.staging())
-                        : MigrationView.fromCandidate(ruleSet, candidate, status.state()),
+                        : MigrationView.fromCandidate(
+                                ruleSet,
+                                candidate,
+                                status.state(),
+                                requireNonNull(statusesByStream.get(ruleSet.active()))
+                                        .isWaitingForReload()),
                 status.leader() == null ? null : status.lagMillis(),
                 status.leader() == null ? null : status.tokenAgeMillis(),
                 shards,

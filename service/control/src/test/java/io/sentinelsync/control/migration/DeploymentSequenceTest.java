@@ -805,6 +805,6 @@ class DeploymentSequenceTest {
     private StreamHealth getHealth(StreamRecord stream) {
         boolean isLost = isActiveLost && stream.version() == 1;
         return new StreamHealth(
-                !isLost, false, isLost, stream.sealRequested() ? OptionalLong.of(1) : OptionalLong.empty());
+                !isLost, false, false, isLost, stream.sealRequested() ? OptionalLong.of(1) : OptionalLong.empty());
     }
 }

@@ -26,6 +26,7 @@ class MigrationPlannerTest {
     private final Set<StreamId> laggingStreams = new HashSet<>();
     private final Set<StreamId> lostStreams = new HashSet<>();
     private final Set<StreamId> blockedStreams = new HashSet<>();
+    private final Set<StreamId> reloadingStreams = new HashSet<>();
     private boolean sealsComplete = true;
     private RuleSetState state = new RuleSetState(TokenPolicy.ofAudience("north"), OLD, null, 0)
             .startMigration(new Migration.Deployment(NEW, false, new Migration.Pace(10, 5)));
@@ -39,6 +40,30 @@ class MigrationPlannerTest {
         laggingStreams.clear();
         runSeconds(3);
         assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void neitherChecksNorMovesUsersWhileActiveStreamWaitsForReload() {
+        reloadingStreams.add(OLD.id());
+        holdReasons = Optional.of(List.of("The partly loaded collection has too few rows."));
+        runSeconds(30);
+        assertThat(state.getHoldReason()).isNull();
+
+        reloadingStreams.clear();
+        holdReasons = Optional.of(List.of());
+        runSeconds(3);
+        reloadingStreams.add(OLD.id());
+        runSeconds(30);
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
+    void abortsUnusedCandidateWhileActiveStreamWaitsForReload() {
+        reloadingStreams.add(OLD.id());
+        applyAction("abort");
+        runSeconds(1);
+
+        assertThat(state.listStreams()).containsExactly(OLD);
     }
 
     @Test
@@ -267,6 +292,7 @@ class MigrationPlannerTest {
         return new StreamHealth(
                 !isLost && !laggingStreams.contains(stream.id()) && !blockedStreams.contains(stream.id()),
                 blockedStreams.contains(stream.id()),
+                reloadingStreams.contains(stream.id()),
                 isLost,
                 stream.sealRequested() && sealsComplete ? OptionalLong.of(FINAL_CHECKPOINT_ID) : OptionalLong.empty());
     }

@@ -25,7 +25,7 @@ class RuleSetsTest {
         RuleSetState rebuilding = new MigrationPlanner(() -> StreamId.generate(random), state -> Optional.of(List.of()))
                 .planStep(
                         new RuleSetState(TokenPolicy.ofAudience("default"), lost, null, 0),
-                        stream -> new StreamHealth(false, false, true, OptionalLong.empty()),
+                        stream -> new StreamHealth(false, false, false, true, OptionalLong.empty()),
                         1);
         var metadata = new FakeMetadata();
         metadata.update((metadataView, changes) -> {

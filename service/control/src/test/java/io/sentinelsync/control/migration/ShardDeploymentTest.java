@@ -155,6 +155,7 @@ class ShardDeploymentTest {
                         stream -> new MigrationPlanner.StreamHealth(
                                 false,
                                 false,
+                                false,
                                 StreamLoss.readFrom(metadata.getView(), stream.id()) == StreamLoss.LOG,
                                 OptionalLong.empty()),
                         1);

@@ -107,11 +107,11 @@ public record ReloadState(
         return new IndexChange(IndexKeys.RELOAD_STATE, writer.toBytes());
     }
 
-    private static Map<String, Long> readCounts(BinaryReader reader) {
+    static Map<String, Long> readCounts(BinaryReader reader) {
         return ImmutableSortedMap.copyOf(reader.readList(input -> Map.entry(input.readString(), input.readVarLong())));
     }
 
-    private static void writeCounts(Map<String, Long> counts, BinaryWriter writer) {
+    static void writeCounts(Map<String, Long> counts, BinaryWriter writer) {
         writer.writeList(
                 counts.entrySet(),
                 (entry, output) -> output.writeString(entry.getKey()).writeVarLong(entry.getValue()));

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <i>load score</i> from its own evidence, and keeps waiting while the scores of all shards add up to {@link #LOAD_SCORE}.
  */
 final class ReloadWait {
-    private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+    static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     /** A script can drop a collection before it starts a tool that drops it again, but an application can do so forever. */
     private static final int MAX_DROP_COUNT = 3;

@@ -63,6 +63,7 @@ final class StagedScanner {
     private final CollectionCatalog catalog;
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
+    private final StagedReloadWait reloads;
     private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
 
     private long lastPollId;
@@ -101,7 +102,8 @@ final class StagedScanner {
         chunks = snapshotChunks.createSibling(ranges, readFailures);
         StagingState state = StagingState.readFrom(appliedIndex, layout.getRevision())
                 .orElseGet(() -> new StagingState(
-                        0, new ScanPlan(StagingState.NO_PROBLEM, Map.of(), List.of(), 0, 0, 0), 0, false));
+                        0, new ScanPlan(StagingState.NO_PROBLEM, Map.of(), List.of(), 0, 0, 0), 0, false, Map.of()));
+        reloads = new StagedReloadWait(settings, state.reloadRates(), barriers);
         ScanPlan plan = state.plan();
         catalog = new CollectionCatalog(
                 plan.identities(),
@@ -135,6 +137,9 @@ final class StagedScanner {
                 resolveReferenceKey(collection);
             }
             return false;
+        }
+        if (document.isInsert()) {
+            reloads.observeInsert(collection);
         }
         if (document.indexRecord() != null) {
             catalog.markIndexed(collection);
@@ -192,20 +197,43 @@ final class StagedScanner {
         if (!isActive()) {
             return;
         }
-        setProblem(
-                ranges.getCount() > 0 && readFailures.findStall(nowNanos) != null
-                        ? readFailures.findStall(nowNanos)
-                        : pollHealth.findStall(nowNanos));
+        if (reloads.advanceWait(nowNanos)) {
+            observeEndOfReload();
+        }
+        Reason stall = ranges.getCount() > 0 && readFailures.findStall(nowNanos) != null
+                ? readFailures.findStall(nowNanos)
+                : pollHealth.findStall(nowNanos);
+        setProblem(stall != null ? stall : reloads.findReason());
         if (pendingPoll == null
                 && nowNanos - nextPollNanos.orElse(nowNanos) >= 0
                 && pollHealth.isRetryDue(nowNanos)
                 && barriers.isObserved(pollBarrierIndex)) {
             pendingPoll = new PendingPoll(++lastPollId, lastSentinel, ranges.getCount() == 0);
             pollHealth.recordRequest(nowNanos);
+            reloads.observePollRequest(nowNanos);
             Set<String> knownNames = catalog.getIdentities().keySet();
             effects.pollStagedCollections(
                     lastPollId, collection -> needsScan(collection) && !knownNames.contains(collection));
         }
+    }
+
+    /** Returns false if the scan was not waiting for a reload. */
+    boolean endReloadWait() {
+        boolean wasWaiting = reloads.endWait();
+        if (wasWaiting) {
+            observeEndOfReload();
+        }
+        return wasWaiting;
+    }
+
+    private void observeEndOfReload() {
+        nextPollNanos = OptionalLong.empty();
+        isChanged = true;
+    }
+
+    /** Returns the collections that only the staged rules read, and that may be being reloaded. */
+    Set<String> getReloadingCollections() {
+        return reloads.getCollections();
     }
 
     void completePoll(long pollId, CollectionPoll poll, long nowNanos) {
@@ -219,6 +247,7 @@ final class StagedScanner {
             return;
         }
         nextPollNanos = OptionalLong.of(nowNanos + pollIntervalNanos);
+        reloads.observePoll(catalog.getIdentities().keySet());
         Set<String> skipped = poll.collections().stream()
                 .map(CollectionInfo::name)
                 .filter(name -> !needsScan(name))
@@ -226,7 +255,9 @@ final class StagedScanner {
         List<PendingRange> added = catalog.applyPoll(poll, skipped);
         if (!added.isEmpty()) {
             addRanges(added);
-        } else if (request.isFinal() && completedOpId == 0) {
+        } else if (request.isFinal()
+                && completedOpId == 0
+                && reloads.getCollections().isEmpty()) {
             completedOpId = Math.max(1, sequencer.getLastOpId());
             isChanged = true;
         }
@@ -302,7 +333,8 @@ final class StagedScanner {
     boolean isComplete(String collection) {
         return !needsScan(collection)
                 || (catalog.hasIdentity(collection)
-                        && ranges.listRanges(collection).isEmpty());
+                        && ranges.listRanges(collection).isEmpty()
+                        && !reloads.getCollections().contains(collection));
     }
 
     /** Returns the identities of the completely scanned collections that only the staged rules read. */
@@ -329,7 +361,8 @@ final class StagedScanner {
                     scannedDocumentCount,
                     scannedBytes);
             sequencer.addIndexChange(
-                    new StagingState(layout.getRevision(), plan, completedOpId, hasFailed).toIndexChange());
+                    new StagingState(layout.getRevision(), plan, completedOpId, hasFailed, reloads.listUsualRates())
+                            .toIndexChange());
         }
     }
 
@@ -381,6 +414,9 @@ final class StagedScanner {
 
     /** Makes the next poll plan a scan of each collection in {@code scope}. */
     private void restartScans(Collection<String> scope) {
+        scope.stream()
+                .filter(collection -> layout.isStagedOnly(collection) && catalog.hasIdentity(collection))
+                .forEach(reloads::observeReplacement);
         List<PendingRange> removed = removeRanges(scope);
         removed.stream()
                 .map(PendingRange::collection)

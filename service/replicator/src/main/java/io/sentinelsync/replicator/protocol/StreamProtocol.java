@@ -289,7 +289,11 @@ public final class StreamProtocol {
 
     /** Ends the wait for the reload of dropped collections, and runs {@code onCommitted} once that is logged. Returns false if the stream is not waiting. */
     public boolean endReloadWait(Runnable onCommitted, long nowNanos) {
-        if (isRetired() || snapshots.isSuperseded() || !monitor.endReloadWait(nowNanos)) {
+        if (isRetired() || snapshots.isSuperseded()) {
+            return false;
+        }
+        boolean wasStagingWaiting = staged.endReloadWait();
+        if (!monitor.endReloadWait(nowNanos) && !wasStagingWaiting) {
             return false;
         }
         log.addCommitAction(onCommitted);

@@ -60,7 +60,7 @@ public final class SimulatedCoordinator {
                 state -> planner.planStep(
                         state,
                         stream -> new MigrationPlanner.StreamHealth(
-                                isCurrent.test(stream), false, false, finalCheckpointId.apply(stream)),
+                                isCurrent.test(stream), false, false, false, finalCheckpointId.apply(stream)),
                         elapsedSeconds));
     }
 
