@@ -61,7 +61,7 @@ final class LeaderOperations {
     private final AtomicLong callSequence = new AtomicLong();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final AtomicInteger pendingCount = new AtomicInteger();
-    private final Set<CompletableFuture<RaftClientReply>> pendingReplies = ConcurrentHashMap.newKeySet();
+    private final Map<Long, CompletableFuture<RaftClientReply>> pendingRepliesByCallId = new ConcurrentHashMap<>();
     private final AtomicBoolean transferring = new AtomicBoolean();
     private final CoalescedRead<Long> noOps = new CoalescedRead<>(this::appendNoOp);
     private final CoalescedRead<Boolean> heartbeatRounds = new CoalescedRead<>(this::confirmTerm);
@@ -118,10 +118,10 @@ final class LeaderOperations {
 
     /** Call it after Ratis has failed its requests at a step-down or a stop. It loses one that it is applying at that moment. */
     void failPendingRecords() {
-        for (CompletableFuture<RaftClientReply> reply : pendingReplies) {
-            pendingReplies.remove(reply);
+        pendingRepliesByCallId.forEach((callId, reply) -> {
+            pendingRepliesByCallId.keySet().remove(callId);
             reply.completeExceptionally(createNotLeaderError(null));
-        }
+        });
     }
 
     /** Commits a record, because Ratis's own linearizable read can skip the quorum check on a deposed leader. */
@@ -343,9 +343,10 @@ final class LeaderOperations {
         // A separate future, because Ratis asserts that only it completes its own. It is added first, so that no
         // step-down misses it.
         var reply = new CompletableFuture<RaftClientReply>();
-        pendingReplies.add(reply);
+        long callId = request.getCallId();
+        pendingRepliesByCallId.put(callId, reply);
         BiConsumer<@Nullable RaftClientReply, @Nullable Throwable> completeReply = (value, failure) -> {
-            pendingReplies.remove(reply);
+            pendingRepliesByCallId.keySet().remove(callId);
             if (failure == null) {
                 reply.complete(value);
             } else {
