@@ -83,7 +83,7 @@ class RestoredDeploymentTest {
                 assertThat(getState().listServingTexts()).containsExactly(formatRules(column));
             }
             updateState(state -> planner.planStep(
-                            state, stream -> new StreamHealth(true, false, false, OptionalLong.of(1)), 1)
+                            state, stream -> new StreamHealth(true, false, false, false, OptionalLong.of(1)), 1)
                     .updateHistory(history -> history.withPublished(Integer.MAX_VALUE)));
         }
         assertThat(isHeld()).isFalse();
