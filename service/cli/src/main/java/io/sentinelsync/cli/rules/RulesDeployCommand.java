@@ -18,7 +18,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -150,11 +153,16 @@ final class RulesDeployCommand implements Callable<Integer> {
         if (exitStatus != 0 || !hasProgress || returnsAtOnce) {
             return exitStatus;
         }
-        exitStatus = printProgress(client, result.streamId(), result.version(), result.inPlace());
         // Rules that replace staged ones take over their version number.
-        if (exitStatus == 0
-                && isStaged
-                && client.planDeployment(name, request).method() != DeploymentPlan.Method.UNCHANGED) {
+        BooleanSupplier isLatest =
+                () -> client.planDeployment(name, request).method() == DeploymentPlan.Method.UNCHANGED;
+        exitStatus = printProgress(
+                client,
+                result.streamId(),
+                result.version(),
+                result.inPlace(),
+                view -> view.ruleSet().equals(name) && view.version() == result.version() && isLatest.getAsBoolean());
+        if (exitStatus == 0 && isStaged && !isLatest.getAsBoolean()) {
             System.err.println("Another deployment has replaced these rules.");
             return 1;
         }
@@ -186,14 +194,30 @@ final class RulesDeployCommand implements Callable<Integer> {
         }
     }
 
-    /** Follows the stream until it serves {@code version} to its target share of users. Interrupting this does not affect the migration. */
-    private static int printProgress(AdminClient client, StreamId streamId, int version, boolean isInPlace)
+    /**
+     * Follows the stream until it serves {@code version} to its target share of users. Interrupting this does not affect the
+     * migration. {@code hasDeployedRules} recognizes the rebuild that continues a change in place after the stream is lost.
+     */
+    private static int printProgress(
+            AdminClient client,
+            StreamId streamId,
+            int version,
+            boolean isInPlace,
+            Predicate<StreamView> hasDeployedRules)
             throws InterruptedException {
         String lastLine = "";
         boolean hadTarget = false;
         for (int stalledPolls = 0; stalledPolls < MAX_STALLED_POLLS; Thread.sleep(POLL_INTERVAL_MILLIS)) {
             List<StreamView> streams = client.waitForStatus(ClusterStatus.class, Duration.ofMinutes(1), status -> true)
                     .streams();
+            Optional<StreamId> rebuildId = streams.stream()
+                    .filter(view -> isInPlace && !view.status().id().equals(streamId) && hasDeployedRules.test(view))
+                    .map(view -> view.status().id())
+                    .findFirst();
+            if (rebuildId.isPresent()) {
+                System.out.println("The deployment continues as a migration to stream %s.".formatted(rebuildId.get()));
+                return printProgress(client, rebuildId.get(), version, false, hasDeployedRules);
+            }
             StreamView stream = streams.stream()
                     .filter(view -> view.status().id().equals(streamId))
                     .findFirst()

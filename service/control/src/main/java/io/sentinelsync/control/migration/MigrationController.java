@@ -203,14 +203,20 @@ public final class MigrationController implements AutoCloseable {
     }
 
     private void recordEvents(RuleSetState previous, RuleSetState next, MetadataView result) {
-        if (previous.candidate() == null && next.candidate() != null) {
+        RuleSetState.Candidate candidate = next.candidate();
+        if (candidate != null
+                && candidate.highestPermille() == 0
+                && previous.listVersions().stream()
+                        .noneMatch(
+                                stream -> stream.id().equals(candidate.stream().id()))) {
             events.recordEvent(
                     ServerError.STREAM_REBUILT,
                     previous.active().id(),
-                    "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s."
+                    "Every copy of some data of ruleSet=%s is lost. Rebuilding it from the source as streamId=%s. %s"
                             .formatted(
                                     previous.getName(),
-                                    next.candidate().stream().id()));
+                                    candidate.stream().id(),
+                                    RuleSetMessages.describeRebuild(previous, candidate.stream())));
         }
         RulesHistory.HeldRules heldRules = next.getHeldRules();
         if (heldRules != null && !heldRules.equals(previous.getHeldRules())) {

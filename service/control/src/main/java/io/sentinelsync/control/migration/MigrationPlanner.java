@@ -2,6 +2,7 @@ package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.core.StreamId;
@@ -55,9 +56,7 @@ final class MigrationPlanner {
         Candidate candidate = state.candidate();
         StreamHealth activeHealth = health.apply(state.active());
         if (candidate == null) {
-            return activeHealth.isLost()
-                    ? state.startMigration(createRebuild(state.active(), REBUILD_PACE, false))
-                    : state;
+            return activeHealth.isLost() ? rebuildActiveStream(state) : state;
         }
         Migration migration = candidate.migration();
         StreamHealth candidateHealth = health.apply(candidate.stream());
@@ -70,8 +69,9 @@ final class MigrationPlanner {
             if (!promotes && keepsUsers(candidate)) {
                 return replaceCandidate(state, candidate, finalId.getAsLong());
             }
-            return endMigration(
-                    state.withActive(promotes ? candidate.stream() : state.active()), migration, finalId.getAsLong());
+            return promotes
+                    ? endMigration(state.withActive(candidate.stream()), migration, finalId.getAsLong())
+                    : discardCandidate(state, candidate, finalId.getAsLong(), activeHealth.isLost());
         }
         if (candidateHealth.isLost() && keepsUsers(candidate)) {
             return state.withCandidate(candidate.withSealRequested());
@@ -84,7 +84,7 @@ final class MigrationPlanner {
         int distance = migration.targetPermille() - candidate.permille();
         boolean movesForward = distance > 0 || migration.targetPermille() == RuleSetRecord.ALL_USERS_PERMILLE;
         if (migration.retiresUnused() && !movesForward && candidate.highestPermille() == 0) {
-            return endMigration(state, migration, 0);
+            return discardCandidate(state, candidate, 0, activeHealth.isLost());
         }
         if (candidate.highestPermille() == 0 && state.getHoldReason() != null) {
             return state;
@@ -199,6 +199,33 @@ final class MigrationPlanner {
         return candidate.withPermille(candidate.permille() + Integer.signum(distance) * step);
     }
 
+    /** A staged deployment continues as a migration, because its rules can revoke access. A held one is discarded. */
+    private RuleSetState rebuildActiveStream(RuleSetState state) {
+        StreamRecord lost = state.active();
+        StreamRules.Staging staging = lost.getLatestRules().staging();
+        boolean isHeld = state.getHeldRules() != null;
+        if (staging == null || isHeld) {
+            // Held rules have the next version number.
+            return startRebuild(state, lost.version() + (isHeld ? 2 : 1));
+        }
+        StreamRecord stream =
+                createStream(lost, staging.rules().version(), staging.rules().text());
+        return state.startMigration(new Deployment(stream, false, REBUILD_PACE, staging.acceptsRowLoss()));
+    }
+
+    /** The rebuild of a lost active stream skips the version of {@code candidate}, which would suggest that its rules are served. */
+    private RuleSetState discardCandidate(
+            RuleSetState state, Candidate candidate, long finalCheckpointId, boolean isActiveLost) {
+        RuleSetState ended = endMigration(state, candidate.migration(), finalCheckpointId);
+        return isActiveLost && ended.candidate() == null
+                ? startRebuild(ended, candidate.stream().version() + 1)
+                : ended;
+    }
+
+    private RuleSetState startRebuild(RuleSetState state, int version) {
+        return state.startMigration(new Deployment(copyRules(state.active(), version), false, REBUILD_PACE));
+    }
+
     private static RuleSetState endMigration(RuleSetState state, Migration migration, long finalCheckpointId) {
         // Once no deployment is left to abort, or the active rules have it, an applied change of the token policy is
         // final.
@@ -222,7 +249,11 @@ final class MigrationPlanner {
 
     /** Returns a new stream with the latest rules of {@code lost} and their token policy. */
     private StreamRecord copyRules(StreamRecord lost, int version) {
-        return new StreamRecord(streamIds.get(), lost.ruleSet(), version, lost.rulesText(), false)
+        return createStream(lost, version, lost.rulesText());
+    }
+
+    private StreamRecord createStream(StreamRecord lost, int version, String rulesText) {
+        return new StreamRecord(streamIds.get(), lost.ruleSet(), version, rulesText, false)
                 .withShardCount(lost.shardCount())
                 .withTokenPolicies(revision -> lost.findLatestTokenPolicy());
     }

@@ -3,6 +3,7 @@ package io.sentinelsync.control.migration;
 import com.google.common.base.Ascii;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
@@ -95,6 +96,20 @@ public final class RuleSetMessages {
         }
         return "Rule set %s: %s"
                 .formatted(after.getName(), sentences.isEmpty() ? "Nothing changed." : String.join(" ", sentences));
+    }
+
+    /** Tells which rules {@code rebuild} has, and whether the loss of the active stream has discarded a deployment. */
+    static String describeRebuild(RuleSetState before, StreamRecord rebuild) {
+        if (!rebuild.rulesText().equals(before.active().rulesText())) {
+            return "It has the staged rules of version %d.".formatted(rebuild.version());
+        }
+        String message = "Its version %d has the rules of version %d."
+                .formatted(rebuild.version(), before.active().version());
+        return before.candidate() == null && before.getHeldRules() == null
+                ? message
+                : message
+                        + " Version %d is discarded, and %s deploys it again."
+                                .formatted(rebuild.version() - 1, formatDeployCommand(before.getName()));
     }
 
     static String formatHold(String ruleSet, List<String> reasons) {

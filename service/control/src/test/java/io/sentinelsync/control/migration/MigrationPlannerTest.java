@@ -136,7 +136,7 @@ class MigrationPlannerTest {
         runSeconds(30);
 
         assertThat(state.listStreams())
-                .containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 3, "old rules", false));
     }
 
     @Test
@@ -168,7 +168,7 @@ class MigrationPlannerTest {
         runSeconds(30);
 
         assertThat(state.listStreams())
-                .containsExactly(new StreamRecord(new StreamId(3), "north", 2, "old rules", false));
+                .containsExactly(new StreamRecord(new StreamId(3), "north", 3, "old rules", false));
     }
 
     @Test
