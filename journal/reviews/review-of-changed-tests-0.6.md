@@ -98,4 +98,4 @@ Another model reviewer, which wrote none of them, read every changed line of the
 | `StagedRulesIT` | As strict | It no longer sets the property that enabled staging, so it tests the default |
 | `EarlierReleaseTest`, `LaggingStreamsTest` | Stricter | The former cases keep their assertions, and there are three new ones |
 | `MongoServer` | As strict | It can also start a configuration server and a router |
-| Twelve other classes | Unchanged | Only the path of a journal entry changed, in the reason of an expected failure or in a comment |
+| Thirteen other classes | Unchanged | Only the path of a journal entry changed, in the reason of an expected failure or in a comment |

@@ -3,7 +3,7 @@
 ## The problem
 
 With [three Maven processes](test-schedule.md), `bin/test` still took 27 minutes on 32 cores, of which the integration job took about 1,300 s.
-The load average was 100 to 190. Samples of each thread's CPU time showed that a test's nodes spend about half of theirs on compiling and on loading classes.
+The load average was 100 to 190. Samples of each thread's CPU time showed that a test's nodes spend a third to a half of theirs on compiling and on loading classes.
 
 ## Method
 
@@ -36,14 +36,20 @@ compiler, which can expose other races. The nodes of `InstallationIT` and `Bench
 
 ## Two tests that failed under load
 
-Their output was lost, so these causes are those that starved cores reproduce, and not proven to be the original ones.
+Their output was not available, so these causes are those that starved cores reproduce, and not proven to be the original ones.
 
 **`PipelineTermTest.keepsLeaderWithDefaultFailureTimeout`** fails if elections interrupt ten pipelines in a row. On two saturated cores, two of four runs needed eight.
 What it adds to the class's other checks is a bound in milliseconds, so it has no deterministic form. More attempts or a scaled timeout would miss more defects.
 It is unchanged, and now runs alone in the job `idle`, which takes 10 s.
 
 **`BenchPlanIT`** passed on two saturated cores, and failed on one. The first readings of the two CPU meters took 20 s, so no sample began within the 8 measured seconds.
-The benchmark now reads the meters once before it starts. The test still needs one sample in that period.
+The benchmark now reads the meters once before it starts. The test then passed three times on one core. It still needs one sample in that period.
 
 Reading found a second race in that test. `bench plan` reserved its ports only until it exited, and another test could take them before the plan's processes listened.
 That command now runs in the test's process.
+
+## An unexplained failure
+
+With the new options, 22 integration classes ran at least once, on saturated cores. One case failed: `ScaleFailureIT.idleStreamResumesAfterRestartWithoutResnapshot`
+without writes elsewhere counted one expired token of a reader. The stream had no re-snapshot, and its answer was right. The test then passed six times with the options
+and three times without. A guess is that a starved spool was more than the source's retention of 7 s behind. The test is unchanged.
