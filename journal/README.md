@@ -121,6 +121,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Comparison with the PowerSync service](measurements/peer-comparison.md)
 - [The figures of releases 0.1.0 and 0.2.0](measurements/performance-0.2.md)
 - [Figures of release 0.4.0 and earlier that were not measured again](measurements/performance-0.4.md)
+- [Release 0.6.0 against its targets](measurements/release-0.6.md)
 - [Tail latency at a tenth of the peak](measurements/tail-at-one-tenth.md)
 - [Traces that blamed the wrong stage](measurements/trace-stages.md)
 - [Messages, wake-ups and collector threads](measurements/wake-ups.md)
