@@ -64,8 +64,8 @@ A majority read on another source shard was older than the sentinel read before 
 A page reads one document more than it takes, and has no row filter, because either a page's end or a filter would hide a duplicate `_id`.
 
 We first took the stall on a duplicate to be enough. The cluster test then lost a row: it deleted one of the two documents between a chunk's low watermark and its read. The chunk had the
-remaining document, but an event outranks a chunk, and that event was a delete. On a sharded source, `ChunkScan` therefore keeps a key pending if the chunk has it and an event has inserted or removed it.
-Refusing the whole chunk would be simpler, but would never get past the head of a queue whose documents are deleted continuously.
+remaining document, but an event outranks a chunk, and that event was a delete. On a sharded source, `ChunkScan` therefore kept a key pending if the chunk had it and an event had inserted or removed it.
+Refusing the whole chunk would be simpler, but would never get past the head of a queue whose documents are deleted continuously. That reread is [gone](#a-scan-that-never-ended).
 
 ## Naming an unavailable source shard
 
@@ -187,6 +187,22 @@ With both corrections, 2,000 runs of 1,000 seeds pass, half of them with a quart
 
 A batch with a write to a sharded collection costs one query of `config.collections`. With inserts or deletes, it costs one snapshot read for each such collection, and a second query of `config.collections`. We have not measured that cost.
 A replica set runs none of this code. The re-snapshot after a transaction that deletes and inserts over 65,536 IDs remains. The test property stays until an independent check has passed.
+
+## A scan that never ended
+
+A fourth model tester deleted and inserted one document ten times a second, always under the same shard key. The first scan of its 100 documents did not end in 45 s, also in an unsharded collection. Every reread of that key
+met another such event. The reread had no bound, and it also applied to each update that left a document without rows in the stream shard.
+
+| Option | Verdict |
+|---|---|
+| Skip the reread in unsharded collections and those whose shard key is `_id` | Leaves the fault for the usual shard keys |
+| Bound the rereads | If they are needed, the last one can lose a row |
+| **Remove the reread** | Chosen: it predates `DuplicateIdDetector`, which turns the delete that lost the row into a restart of the scan |
+
+Step 5 of [the argument](../../service/source/README.md#duplicate-ids) covers it. The seeded model's scan had been ideal: it copied the right document. `ShardedScanChecker` now starts a scan of each `_id` at each sentinel event, reads each
+source shard at another time, and lets events outrank the chunk. It finds no violation in 500 seeds. With a cursor that looks nothing up, the first seed shows the original loss.
+
+A write that the cursor marks still restarts the scan of its whole collection, so marks that recur faster than that scan keep it from ending. The manual lists the writes that cause them.
 
 ## Faults on real clusters
 

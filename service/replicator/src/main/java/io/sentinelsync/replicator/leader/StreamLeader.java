@@ -314,11 +314,6 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
-    public boolean isSourceSharded() {
-        return context.source().isSharded();
-    }
-
-    @Override
     public boolean isRecoveryUnverified() {
         return log.isRecoveryUnverified();
     }

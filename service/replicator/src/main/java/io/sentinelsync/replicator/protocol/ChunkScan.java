@@ -12,8 +12,6 @@ import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkComparison.Difference;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
-import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.KeyRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,7 +23,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The sentinel that the worker read with the chunk must also arrive as an event before that barrier. Its nonce is random,
  * so this proves that the worker read the stream's own database and history, which a counter alone does not.
  *
- * <p>On a sharded source, a touched key's event can be about a second document with the same {@code _id}. Its delete would remove
- * the rows of the document that remains, and its insert would hide the duplicate. So a key of the chunk that an event has inserted
- * or removed stays pending, and is read again after a later low watermark.
+ * <p>That also holds on a sharded source, whose cursor replaces the insert or delete of a duplicate {@code _id} by a discontinuity.
+ * See service/source/README.md#duplicate-ids.
  */
 final class ChunkScan {
     /** Rows in many buckets can make a page thousands of times larger, so a merge stops at this multiple of its size. */
@@ -61,9 +57,6 @@ final class ChunkScan {
     /** The touched keys that have an index record and are still pending. This scan is not told when any other key is deleted. */
     private final NavigableSet<Bytes> writtenKeys = new TreeSet<>();
 
-    /** The touched keys that were inserted or removed. Null unless the source is sharded. */
-    private final @Nullable Set<Bytes> ambiguousKeys;
-
     private Phase phase = Phase.READING;
     private @Nullable ChunkDigest digest;
     private @Nullable SentinelId unconfirmedSentinel;
@@ -76,8 +69,7 @@ final class ChunkScan {
     private long reservedBytes;
 
     /** Requires that no document event has been applied since {@code lowWatermark}. */
-    ChunkScan(long id, SentinelId lowWatermark, List<PendingRange> offeredRanges, boolean isSourceSharded) {
-        ambiguousKeys = isSourceSharded ? new HashSet<>() : null;
+    ChunkScan(long id, SentinelId lowWatermark, List<PendingRange> offeredRanges) {
         this.id = id;
         this.lowWatermark = lowWatermark;
         this.offeredRanges = new ArrayList<>(offeredRanges);
@@ -87,11 +79,6 @@ final class ChunkScan {
     void observeChange(EvaluatedDocument document) {
         Bytes indexKey = document.indexKey();
         touchKey(indexKey);
-        if (ambiguousKeys != null
-                && (document.isInsert() || document.indexRecord() == null)
-                && touchedKeys.contains(indexKey)) {
-            ambiguousKeys.add(indexKey);
-        }
         if (document.indexRecord() == null) {
             writtenKeys.remove(indexKey);
         } else if (touchedKeys.contains(indexKey)) {
@@ -130,9 +117,6 @@ final class ChunkScan {
         end = received.getEndKey();
         touchedKeys.removeIf(key -> !containsKey(key));
         writtenKeys.retainAll(touchedKeys);
-        if (ambiguousKeys != null) {
-            ambiguousKeys.retainAll(touchedKeys);
-        }
     }
 
     /** Returns whether the stream has yet to receive the sentinel that the worker read. */
@@ -193,9 +177,6 @@ final class ChunkScan {
         mergedStart = start;
         start = mergedEnd;
         writtenKeys.headSet(start).clear();
-        if (ambiguousKeys != null && !ambiguousKeys.isEmpty()) {
-            keepPending(ranges, listMergedKeys(ambiguousKeys::contains));
-        }
         if (differences.isEmpty()) {
             phase = Phase.RECEIVED;
             reservedBytes = 0;
@@ -206,30 +187,14 @@ final class ChunkScan {
     /** Returns the highest key of the last merge that the source has had since the low watermark, if any. */
     @Nullable
     Bytes findUntouchedKey() {
-        List<Bytes> keys = listMergedKeys(key -> !touchedKeys.contains(key));
-        return keys.isEmpty() ? null : Bytes.wrap(keys.get(keys.size() - 1).toArray());
-    }
-
-    /** Returns views of the chunk's keys within the last merge that satisfy {@code condition}, in ascending order. */
-    private List<Bytes> listMergedKeys(Predicate<Bytes> condition) {
-        List<Bytes> keys = new ArrayList<>();
+        Bytes highestKey = null;
         for (var reader = new BinaryReader(getDigest().entries()); reader.hasRemaining(); reader.readLong()) {
             Bytes key = reader.readBytes();
-            if (key.compareTo(mergedStart) >= 0 && key.compareTo(start) < 0 && condition.test(key)) {
-                keys.add(key);
+            if (key.compareTo(mergedStart) >= 0 && key.compareTo(start) < 0 && !touchedKeys.contains(key)) {
+                highestKey = key;
             }
         }
-        return keys;
-    }
-
-    /** Adds one range for all {@code keys}, because every entry logs the ranges. Each further read keeps a part of it at most. */
-    private void keepPending(PendingRanges ranges, List<Bytes> keys) {
-        if (!keys.isEmpty()) {
-            DocumentKey first =
-                    IndexKeys.decodeDocumentKey(Bytes.wrap(keys.get(0).toArray()));
-            DocumentKey last = IndexKeys.decodeDocumentKey(keys.get(keys.size() - 1));
-            ranges.addRange(getDigest().range().withKeys(new KeyRange(first, last.getSuccessor()), keys.size()));
-        }
+        return highestKey == null ? null : Bytes.wrap(highestKey.toArray());
     }
 
     @Nullable

@@ -125,7 +125,7 @@ final class ChunkScheduler {
                     offered = List.of(unbounded.withKeys(unbounded.keys(), 0));
                 }
                 long scanId = lastScanId.incrementAndGet();
-                scans.put(channel, new ChunkScan(scanId, sentinel, offered, effects.isSourceSharded()));
+                scans.put(channel, new ChunkScan(scanId, sentinel, offered));
                 effects.readChunk(
                         scanId, new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, unbounded != null));
             }

@@ -79,11 +79,6 @@ public interface StreamEffects {
         return true;
     }
 
-    /** Returns whether several documents of a collection can have one {@code _id}. It is known once a cursor has opened. */
-    default boolean isSourceSharded() {
-        return false;
-    }
-
     /** Reports, for measurements only, that the next entry will answer {@code request}. */
     void recordAnswer(ObservedRequest request);
 

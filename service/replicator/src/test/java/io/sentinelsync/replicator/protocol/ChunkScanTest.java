@@ -39,7 +39,7 @@ class ChunkScanTest {
         var ranges = new PendingRanges();
         ranges.addRange(RANGE);
         EncodedChunk chunk = encodeChunk(100, 2, 4, 6);
-        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE), false);
+        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE));
         scan.holdDigest(chunk.createDigest(new NodeId("worker"), 1, RANGE), 0);
         ChunkComparison comparison = scan.beginComparison(index, PAGE_BYTES);
         scan.holdPage(comparison.attachRows(chunk.selectDocuments(comparison.compareHashes())));
@@ -66,8 +66,7 @@ class ChunkScanTest {
     }
 
     @Test
-    void readsKeysOfShardedSourceAgainIfEventMayBeAboutDuplicateId() {
-        // The chunk has 3 and 5, so the delete and the insert can be those of second documents. It lacks the deleted 0.
+    void finishesRangeWhoseKeysEventsHaveInsertedOrRemoved() {
         Bytes record = IndexRecords.encodeRejection("cause");
         List<EvaluatedDocument> events = List.of(
                 new EvaluatedDocument(COLLECTION, encodeKey(0), List.of(), null, 0),
@@ -75,12 +74,7 @@ class ChunkScanTest {
                 new EvaluatedDocument(COLLECTION, encodeKey(3), List.of(), null, 0),
                 new EvaluatedDocument(COLLECTION, encodeKey(5), List.of(), record, 0).asInsert());
 
-        assertThat(listRangesAfterMerge(events, false)).isEmpty();
-        assertThat(listRangesAfterMerge(events, true))
-                .map(PendingRange::keys)
-                .containsExactly(new KeyRange(
-                        DocumentKey.fromBsonValue(new BsonInt32(3)),
-                        DocumentKey.fromBsonValue(new BsonInt32(5)).getSuccessor()));
+        assertThat(listRangesAfterMerge(events)).isEmpty();
     }
 
     @Test
@@ -100,7 +94,7 @@ class ChunkScanTest {
         IndexOverlay index = createIndex(record, IntStream.range(0, 50).toArray());
         var ranges = new PendingRanges();
         ranges.addRange(RANGE);
-        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE), false);
+        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE));
         scan.holdDigest(encodeChunk(1).createDigest(new NodeId("worker"), 1, RANGE), 0);
 
         List<Bytes> removedKeys = new ArrayList<>();
@@ -126,11 +120,11 @@ class ChunkScanTest {
                         .toList());
     }
 
-    private static List<PendingRange> listRangesAfterMerge(List<EvaluatedDocument> events, boolean isSourceSharded) {
+    private static List<PendingRange> listRangesAfterMerge(List<EvaluatedDocument> events) {
         var ranges = new PendingRanges();
         ranges.addRange(RANGE);
         EncodedChunk chunk = encodeChunk(1, 1, 2, 3, 4, 5, 6);
-        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE), isSourceSharded);
+        var scan = new ChunkScan(1, new SentinelId(1, 1, 1), List.of(RANGE));
         events.forEach(scan::observeChange);
         scan.holdDigest(chunk.createDigest(new NodeId("worker"), 1, RANGE), 0);
         ChunkComparison comparison = scan.beginComparison(createIndex(Bytes.EMPTY), PAGE_BYTES);

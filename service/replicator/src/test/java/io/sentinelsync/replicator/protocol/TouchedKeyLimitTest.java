@@ -21,9 +21,7 @@ class TouchedKeyLimitTest {
     @ParameterizedTest
     @CsvSource({"16, true", "256, false"})
     void discardsChunkOnlyWhenTouchedKeysExceedMemoryShare(long scanMebibytes, boolean isDiscarded) {
-        StreamEffects effects = Reflection.newProxy(
-                StreamEffects.class,
-                (proxy, method, arguments) -> method.getName().equals("isSourceSharded") ? false : null);
+        StreamEffects effects = Reflection.newProxy(StreamEffects.class, (proxy, method, arguments) -> null);
         var ranges = new PendingRanges();
         ranges.addRange(new PendingRange("orders", KeyRange.ALL, 1_000_000, 0));
         var chunks = new ChunkScheduler(

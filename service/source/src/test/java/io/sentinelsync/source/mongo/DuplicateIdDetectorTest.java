@@ -98,6 +98,32 @@ class DuplicateIdDetectorTest {
         checkReplica(model, readEvents(model, lookup, seed));
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void showsRightDocumentAfterScanInWhichEventsOutrankChunk(long seed) {
+        var model = createModel(seed);
+
+        var result = ShardedScanChecker.checkScans(model, readEvents(model, new ModelLookup(model), seed), seed);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.touchedCount()).isPositive();
+    }
+
+    @Test
+    void scanLosesDocumentIfCursorAssumesUniqueIds() {
+        var model = createModel(0);
+        var lookup = new ModelLookup(model) {
+            @Override
+            public Map<String, ShardKey> readShardKeys(Set<String> collections, BsonTimestamp minTime) {
+                return Map.of("orders", new ShardKey(Set.of("_id"), new BsonTimestamp(0)));
+            }
+        };
+
+        var result = ShardedScanChecker.checkScans(model, readEvents(model, lookup, 0), 0);
+
+        assertThat(result.violations()).anyMatch(violation -> violation.startsWith("Wrong rows from a delete"));
+    }
+
     @Test
     void checkFailsIfLookupReadsLaterSnapshot() {
         assertThatThrownBy(() -> listSeeds().forEach(seed -> {
@@ -210,7 +236,7 @@ class DuplicateIdDetectorTest {
     }
 
     /** Returns the rows of each of {@code documents}, or those of an absent document if there is none. */
-    private static List<Bytes> listRows(Collection<Bytes> documents) {
+    static List<Bytes> listRows(Collection<Bytes> documents) {
         List<Bytes> rows = new ArrayList<>();
         documents.forEach(document -> rows.add(selectRows(document)));
         if (rows.isEmpty()) {
@@ -220,7 +246,7 @@ class DuplicateIdDetectorTest {
     }
 
     /** Returns null if the rules exclude {@code document}. */
-    private static Bytes selectRows(Bytes document) {
+    static Bytes selectRows(Bytes document) {
         return document != null
                         && RawBson.wrapDocument(document).getInt32("version").getValue() % 2 == 0
                 ? document
@@ -228,7 +254,7 @@ class DuplicateIdDetectorTest {
     }
 
     /** Returns the documents after the included commits, by {@code _id} and source shard. */
-    private static Table<DocumentKey, Integer, Bytes> computeDocuments(List<Entry> log, Predicate<Commit> isIncluded) {
+    static Table<DocumentKey, Integer, Bytes> computeDocuments(List<Entry> log, Predicate<Commit> isIncluded) {
         Table<DocumentKey, Integer, BsonDocument> documents = HashBasedTable.create();
         for (Entry entry : log) {
             if (entry.commit() != null && isIncluded.test(entry.commit())) {

@@ -28,7 +28,7 @@ import org.bson.BsonTimestamp;
  * changes of shard keys, and two sentinel writers whose rounds, listings and bumps overlap.
  */
 final class ShardedOplogModel {
-    private static final int SHARD_COUNT = 3;
+    static final int SHARD_COUNT = 3;
     private static final int DOCUMENT_COUNT = 12;
 
     /** With duplicates, the documents with an index from this one on have the {@code _id} of another document. */

@@ -160,6 +160,40 @@ class ShardedMongoIT {
         }
     }
 
+    @Test
+    void finishesScanWhileOneDocumentIsRepeatedlyDeletedAndInserted(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        source = ShardedMongo.start(directory.resolve("source"), 1, 1);
+        source.createDatabase(DATABASE);
+        MongoCollection<BsonDocument> parts = source.createShardedCollection(DATABASE, "parts", "region");
+        BsonDocument part = BsonDocument.parse("{_id: 'part-0', region: 1}");
+        parts.insertOne(part);
+        cluster = LocalCluster.start(new LocalClusterSettings(directory.resolve("cluster"))
+                .setNodeCount(1)
+                .setSourceUri(source.createServiceUser(DATABASE))
+                .setDatabase(DATABASE));
+        startLoop(() -> {
+            try (ClientSession session = source.getApplication().startSession()) {
+                session.withTransaction(() -> {
+                    parts.deleteOne(session, part);
+                    return parts.insertOne(session, part);
+                });
+                transactionCount.incrementAndGet();
+            }
+        });
+        await().until(() -> transactionCount.get() > 0);
+
+        cluster.deployAndWait(
+                "{config: {edition: 3}, streams: {rows: {auto_subscribe: true, query: 'SELECT _id AS id FROM parts'}}}");
+
+        assertThat(loops).noneMatch(Future::isDone);
+        assertThat(cluster.getAdmin()
+                        .getActiveStream("default")
+                        .required("state")
+                        .asText())
+                .isEqualTo("streaming");
+    }
+
     private void failOverShards() throws IOException {
         waitForProgress();
         source.electMember(source.getMembers("shard0").get(1));
