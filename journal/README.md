@@ -149,6 +149,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Review against the libraries](reviews/library-review.md)
 - [Maintainability review](reviews/maintainability-review.md)
 - [One BSON scanner](reviews/one-bson-scanner.md)
+- [The earlier checks' scripts on 0.6](reviews/reproductions-0.6.md)
 - [Review of the tests that release 0.5.0 changed](reviews/review-of-changed-tests-0.5.md)
 - [Review of the tests that changed in 0.6](reviews/review-of-changed-tests-0.6.md)
 - [Mechanisms that were written several times](reviews/shared-mechanisms.md)
