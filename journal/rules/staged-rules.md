@@ -45,7 +45,15 @@ The first version published a collection that only the staged rules read as soon
 | **Scan as before, and only withhold the completion** | Built. It changes no row. The staging state has the collections and their earlier rates, so a new leader continues the wait, with a new `max_reload_wait` |
 
 A model tester found the same fault in migrations: a candidate whose first snapshot followed the drop moved every user from 200 rows to 130, while the old stream waited for the reload. A migration now neither runs its checks nor moves
-users forward while the old stream reports `RELOAD_PENDING`. It does while that stream is stalled or has no leader, because a migration must be able to leave a broken stream.
+users forward while the old stream waits. The first version read the status's reason, so a change of leader moved 5% of the users (200 rows to 61), and a pause moved all.
+
+| Option | Result |
+|---|---|
+| The planner remembers the wait until the old stream is streaming | Rejected by reading. A new coordinator forgets it, and a stream that stalls after its wait blocks the migration |
+| **Every member reports the logged wait, as `snapshot.reloadPending`** | Built. `stream end-reload-wait` clears it. A stream that is stalled for disk space or an unsupported collection holds no migration, which can be its remedy. Nor does one of which no member answers |
+
+The staged wait at first took every restart of a scan for a drop. With 80 inserts a second, a rename 2 s after the deployment delayed the switch for the whole test of 45 s, because no poll had measured that rate yet.
+It now shares `ReloadWait`'s tests for a rename and releases an unchanged identity. It has no size bound, because an incomplete scan does not give the earlier size. A real drop before the rate is measured is a known issue.
 
 ### Row counts with stream shards
 

@@ -22,9 +22,11 @@ public record ShardStatuses(List<StreamStatus> statuses) {
         return statuses.get(shardId.getIndex());
     }
 
-    /** Returns whether a shard postpones the scan of a collection that may be being reloaded. */
+    /** Returns whether a shard postpones the scan of a collection that may be being reloaded. Below feature level 6, only the reason shows it. */
     public boolean isWaitingForReload() {
-        return statuses.stream().anyMatch(status -> status.reasonCode().equals(ReplicatorError.RELOAD_PENDING.name()));
+        return statuses.stream()
+                .anyMatch(status -> status.reasonCode().equals(ReplicatorError.RELOAD_PENDING.name())
+                        || (status.snapshot() != null && status.snapshot().reloadPending()));
     }
 
     /** Returns the index of the shard for which clients wait longest. */

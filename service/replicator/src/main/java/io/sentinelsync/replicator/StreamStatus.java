@@ -69,12 +69,14 @@ public record StreamStatus(
      *
      * @param fraction an estimate from 0 to 1
      * @param estimatedRemainingSeconds null until there is enough progress for an estimate
+     * @param reloadPending whether the log has a wait for a reload. Unlike the reason, it outlasts a stall, a pause and a change of leader
      */
     public record SnapshotProgress(
             long scannedDocumentCount,
             long scannedBytes,
             double fraction,
-            @Nullable Long estimatedRemainingSeconds) {}
+            @Nullable Long estimatedRemainingSeconds,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reloadPending) {}
 
     /** A document that is in no bucket until a write fixes it. {@code key} is its {@code _id} as extended JSON. */
     public record RejectedDocument(String collection, String key, String cause) {}

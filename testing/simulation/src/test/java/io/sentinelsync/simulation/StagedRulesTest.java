@@ -264,6 +264,49 @@ class StagedRulesTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotWaitAfterARenameOverAStagedCollection(boolean isReported) {
+        source.hasSilentChanges = !isReported;
+        source.putDocument("replacement", 0, SECOND_OWNER, false);
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+
+        source.moveCollection("replacement", LOGS, isReported);
+        simulation.exemptCollection(LOGS);
+        simulation.runUntil(() -> !stream.isStagingComplete());
+        if (!isReported) {
+            // Without an event, inserts conceal the rename of a small collection.
+            loop.runFor(Duration.ofSeconds(1));
+        }
+
+        assertCompletesDuringInserts();
+    }
+
+    @Test
+    void doesNotWaitAfterARestartThatKeepsTheIdentityOfAStagedCollection() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+
+        source.putWithoutPostImage(LOGS, 0, SECOND_OWNER);
+        simulation.runUntil(() -> !stream.isStagingComplete());
+
+        assertCompletesDuringInserts();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before two polls have measured its rate, a busy application looks like a load.",
+            withExceptions = AssertionError.class)
+    void doesNotWaitForTheUsualInsertsAfterADropAtTheStartOfTheStaging() {
+        keepLoadingLogs(DOCUMENT_COUNT);
+        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
+
+        dropLogs();
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
+                .isTrue();
+    }
+
     @Test
     @ExpectedToFail(
             value = "Without an earlier rate of inserts, a load looks like a busy application.",
@@ -362,6 +405,13 @@ class StagedRulesTest {
         simulation.awaitConvergence();
 
         assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+    }
+
+    private void assertCompletesDuringInserts() {
+        keepLoadingLogs(DOCUMENT_COUNT);
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
+                .isTrue();
+        switchAndConverge();
     }
 
     private void dropLogs() {

@@ -89,8 +89,9 @@ final class MigrationPlanner {
         if (candidate.highestPermille() == 0 && state.getHoldReason() != null) {
             return state;
         }
-        if (distance > 0 && activeHealth.isWaitingForReload()) {
+        if (distance > 0 && activeHealth.isWaitingForReload() && !activeHealth.isBlocked()) {
             // A candidate whose first snapshot followed the drop publishes the partly loaded collection.
+            // A blocked stream may be unable to log the end of its wait until the migration has ended.
             return state;
         }
         // A manual migration is checked early, so that the status reports a fault, and again before its first move.

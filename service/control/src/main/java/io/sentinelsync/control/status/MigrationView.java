@@ -108,8 +108,10 @@ public record MigrationView(
             return "At %s of users; migrates to %s once the stream is streaming".formatted(share, target);
         }
         if (distance > 0 && isActiveWaitingForReload) {
-            return "At %s of users; migrates to %s once the old stream's wait for a reload has ended"
-                    .formatted(share, target);
+            return """
+            At %s of users; migrates to %s once the old stream's wait for a reload has ended. \
+            Remedy, if no load is running: end any stall or pause of that stream, and run `stream end-reload-wait` for it\
+            """.formatted(share, target);
         }
         if (distance > 0 && candidate.highestPermille() == 0 && !migration.confirmed()) {
             return "Comparing the two versions before any user moves";

@@ -58,6 +58,15 @@ class MigrationPlannerTest {
     }
 
     @Test
+    void movesUsersFromBlockedStreamThatWaitsForReload() {
+        reloadingStreams.add(OLD.id());
+        blockedStreams.add(OLD.id());
+        runSeconds(3);
+
+        assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    @Test
     void abortsUnusedCandidateWhileActiveStreamWaitsForReload() {
         reloadingStreams.add(OLD.id());
         applyAction("abort");

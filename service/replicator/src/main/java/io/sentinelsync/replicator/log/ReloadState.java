@@ -53,6 +53,11 @@ public record ReloadState(
     public record PostponedScan(
             String collection, Phase phase, String identity, long loadedCount, long restoredCount) {}
 
+    /** Returns whether a poll has shown the drop of a postponed collection. */
+    public boolean hasListedDrop() {
+        return postponedScans.stream().anyMatch(scan -> scan.phase() != Phase.UNLISTED);
+    }
+
     /** Omits the scans that the {@link ScanPlan} has. A leader that has yet to learn of feature level 6 updates only that plan. */
     public static ReloadState readFrom(IndexReader index) {
         Bytes stored = index.readValue(IndexKeys.RELOAD_STATE);

@@ -96,12 +96,16 @@ final class CatalogMonitor {
 
     /** Reports an event that names {@code collections}, after their rescan has begun. */
     void observeDiscontinuity(List<String> collections, long nowNanos) {
-        // On a source that reports every change, only a rename names two collections, and its target is the second.
-        if (!pollHealth.hasSilentChanges()
-                && collections.size() == 2
-                && reloads.releaseCollection(collections.get(1))) {
+        if (findRenameTarget(collections).filter(reloads::releaseCollection).isPresent()) {
             restartPoll(nowNanos);
         }
+    }
+
+    /** On a source that reports every change, only a rename's event names two {@code collections}, and its target is the second. */
+    Optional<String> findRenameTarget(List<String> collections) {
+        return !pollHealth.hasSilentChanges() && collections.size() == 2
+                ? Optional.of(collections.get(1))
+                : Optional.empty();
     }
 
     boolean endReloadWait(long nowNanos) {

@@ -160,9 +160,7 @@ final class CollectionReload {
         inserts.addSample(insertCount, requestNanos, nowNanos);
         restores.addSample(restoredCount, requestNanos, nowNanos);
         if (phase == Phase.REPLACED) {
-            // A rename brings documents without insert events. The estimate of a growing collection can be inexact.
-            boolean hasOtherDocuments =
-                    listedDocumentCount > (insertCount == 0 ? 0 : 2 * insertCount + MAX_ESTIMATE_ERROR);
+            boolean hasOtherDocuments = exceedsInserts(listedDocumentCount, insertCount);
             if (hasOtherDocuments && rates.isCountComplete(collection)) {
                 return Verdict.ENDED;
             }
@@ -181,6 +179,11 @@ final class CollectionReload {
             return hasBeenLoading ? Verdict.PAUSED : Verdict.UNLOADED;
         }
         return isLoading || hasProgress ? Verdict.LOADING : Verdict.UNDECIDED;
+    }
+
+    /** A rename brings documents without insert events. {@code documentCount} is an estimate, which can be inexact for a growing collection. */
+    static boolean exceedsInserts(long documentCount, long insertCount) {
+        return documentCount > (insertCount == 0 ? 0 : 2 * insertCount + MAX_ESTIMATE_ERROR);
     }
 
     /** Returns whether further inserts restore nothing. This ends the wait for an application that was idle before the drop. */

@@ -12,7 +12,6 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ReloadState;
 import io.sentinelsync.replicator.log.ReloadState.Phase;
 import io.sentinelsync.replicator.log.ReloadState.PostponedScan;
-import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.CollectionReload.Verdict;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.GrowthMeter;
@@ -170,15 +169,13 @@ final class ReloadWait {
         poll.collections().forEach(collection -> listed.put(collection.name(), collection.identity()));
         Set<String> identities =
                 poll.collections().stream().map(CollectionInfo::identity).collect(Collectors.toSet());
-        Map<String, Long> documentCounts = poll.ranges().stream()
-                .collect(Collectors.toMap(PendingRange::collection, PendingRange::estimatedDocumentCount, Long::sum));
         // A collection that is still listed, under any name, was truncated, renamed or updated without a post-image.
         reloads.values()
                 .removeIf(reload -> reload.getPhase() == Phase.UNLISTED
                         && !reload.getIdentity().isEmpty()
                         && identities.contains(reload.getIdentity()));
         reloads.forEach((collection, reload) -> {
-            if (reload.observeListing(listed.get(collection), documentCounts.getOrDefault(collection, 0L))) {
+            if (reload.observeListing(listed.get(collection), poll.estimateDocumentCount(collection))) {
                 dropCounts.merge(collection, 1L, Long::sum);
                 // The next sample must count the inserts that precede this poll.
                 sampleBarrierIndex = NO_BARRIER;

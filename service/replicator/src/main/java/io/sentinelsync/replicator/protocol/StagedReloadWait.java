@@ -5,7 +5,10 @@ import com.google.common.collect.Sets;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.GrowthMeter;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the scan is not complete until a whole window has followed the last replacement, in which no replaced collection was
  * being loaded. A wrong decision only delays the switch or publishes a real state of the source, so time may drive it (I2).
+ *
+ * <p>Like {@link ReloadWait}, it releases a collection that has kept its identity or is the target of a rename.
  */
 final class StagedReloadWait {
     private static final long NO_BARRIER = Long.MAX_VALUE;
@@ -26,6 +31,13 @@ final class StagedReloadWait {
     private final BarrierScheduler barriers;
     private final InsertRates rates;
     private final Map<String, GrowthMeter> metersByCollection = new TreeMap<>();
+
+    /** The earlier identities of the collections whose wait began after the last poll. */
+    private final Map<String, String> unlistedIdentities = new HashMap<>();
+
+    /** The sizes that the first poll after their replacement estimated for collections, until the next sample. */
+    private final Map<String, Long> listedDocumentCounts = new HashMap<>();
+
     private long sampleBarrierIndex = NO_BARRIER;
     private long sampleRequestNanos;
     private OptionalLong startNanos = OptionalLong.empty();
@@ -36,14 +48,37 @@ final class StagedReloadWait {
         this.settings = settings;
         this.barriers = barriers;
         rates = new InsertRates(loggedRates);
-        loggedRates.keySet().forEach(this::observeReplacement);
+        loggedRates.keySet().forEach(this::startWait);
     }
 
     void observeInsert(String collection) {
         rates.observeInsert(collection);
     }
 
-    void observeReplacement(String collection) {
+    /** Reports that the scan of {@code collection}, which had {@code identity}, starts again. A drop is one of the causes. */
+    void observeRestart(String collection, String identity) {
+        listedDocumentCounts.remove(collection);
+        if (!metersByCollection.containsKey(collection)) {
+            unlistedIdentities.put(collection, identity);
+        }
+        startWait(collection);
+    }
+
+    /** Reports that the stream has lost its position, and so misses events. */
+    void observeGap() {
+        rates.observeGap();
+    }
+
+    /** Returns whether the scan was waiting for {@code collection}. */
+    boolean releaseCollection(String collection) {
+        boolean wasWaiting = metersByCollection.remove(collection) != null;
+        if (metersByCollection.isEmpty()) {
+            startNanos = OptionalLong.empty();
+        }
+        return wasWaiting;
+    }
+
+    private void startWait(String collection) {
         if (!isEnded && settings.waitsForReload(collection)) {
             metersByCollection.put(collection, new GrowthMeter());
             sampleBarrierIndex = NO_BARRIER;
@@ -54,12 +89,27 @@ final class StagedReloadWait {
         rates.observePollRequest(nowNanos);
     }
 
-    /** Reports a poll that has shown the recorded identities of {@code unchanged}. */
-    void observePoll(Set<String> unchanged) {
-        rates.confirmInserts(Sets.difference(unchanged, getCollections()), getCollections());
+    /** Reports a poll that has shown the recorded identities of {@code unchanged}. Returns whether it has released a collection. */
+    boolean observePoll(CollectionPoll poll, Set<String> unchanged) {
+        Set<String> unscanned = new HashSet<>(getCollections());
+        poll.ranges().forEach(range -> unscanned.add(range.collection()));
+        rates.confirmInserts(Sets.difference(unchanged, getCollections()), unscanned);
+        boolean hasReleased = false;
+        for (CollectionInfo listed : poll.collections()) {
+            String earlierIdentity = unlistedIdentities.get(listed.name());
+            if (listed.identity().equals(earlierIdentity)) {
+                hasReleased |= releaseCollection(listed.name());
+            } else if (earlierIdentity != null) {
+                listedDocumentCounts.put(listed.name(), poll.estimateDocumentCount(listed.name()));
+                // The next sample must count the inserts that precede this poll.
+                sampleBarrierIndex = NO_BARRIER;
+            }
+        }
+        unlistedIdentities.clear();
+        return hasReleased;
     }
 
-    /** Takes a sample when its barrier has arrived, so that a lagging cursor does not look like the end of a load. Returns whether the wait has ended. */
+    /** Takes a sample when its barrier has arrived, so that a lagging cursor does not look like the end of a load. Returns whether it has released a collection. */
     boolean advanceWait(long nowNanos) {
         if (metersByCollection.isEmpty()) {
             return false;
@@ -70,6 +120,8 @@ final class StagedReloadWait {
         }
         if (barriers.isObserved(sampleBarrierIndex)) {
             sampleBarrierIndex = NO_BARRIER;
+            boolean hasReleased = metersByCollection.keySet().removeIf(this::isRenameTarget);
+            listedDocumentCounts.clear();
             metersByCollection.forEach((collection, meter) ->
                     meter.addSample(rates.getUnconfirmedCount(collection), sampleRequestNanos, nowNanos));
             // An import can drop all its collections first, and then load them one after another.
@@ -78,6 +130,7 @@ final class StagedReloadWait {
                 startNanos = OptionalLong.empty();
                 return true;
             }
+            return hasReleased;
         } else if (sampleBarrierIndex == NO_BARRIER
                 && (nowNanos == startNanos.getAsLong()
                         || nowNanos - sampleRequestNanos >= ReloadWait.SAMPLE_INTERVAL_NANOS)) {
@@ -85,6 +138,12 @@ final class StagedReloadWait {
             sampleRequestNanos = nowNanos;
         }
         return false;
+    }
+
+    private boolean isRenameTarget(String collection) {
+        return rates.isCountComplete(collection)
+                && CollectionReload.exceedsInserts(
+                        listedDocumentCounts.getOrDefault(collection, 0L), rates.getUnconfirmedCount(collection));
     }
 
     private boolean isUnloaded(String collection) {

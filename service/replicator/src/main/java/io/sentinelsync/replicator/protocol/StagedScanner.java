@@ -180,8 +180,16 @@ final class StagedScanner {
                 .toList());
     }
 
+    /** Reports a rename over {@code collection}, which is atomic. Call it after {@link #observeReplacement}. */
+    void observeRename(String collection) {
+        if (reloads.releaseCollection(collection)) {
+            observeEndOfReload();
+        }
+    }
+
     /** A finished range is correct only while the stream has missed no event since its scan. */
     void observeLostPosition() {
+        reloads.observeGap();
         observeReplacement(listCollections());
     }
 
@@ -247,7 +255,7 @@ final class StagedScanner {
             return;
         }
         nextPollNanos = OptionalLong.of(nowNanos + pollIntervalNanos);
-        reloads.observePoll(catalog.getIdentities().keySet());
+        isChanged |= reloads.observePoll(poll, catalog.getIdentities().keySet());
         Set<String> skipped = poll.collections().stream()
                 .map(CollectionInfo::name)
                 .filter(name -> !needsScan(name))
@@ -414,9 +422,10 @@ final class StagedScanner {
 
     /** Makes the next poll plan a scan of each collection in {@code scope}. */
     private void restartScans(Collection<String> scope) {
-        scope.stream()
-                .filter(collection -> layout.isStagedOnly(collection) && catalog.hasIdentity(collection))
-                .forEach(reloads::observeReplacement);
+        Maps.filterKeys(
+                        catalog.getIdentities(),
+                        collection -> scope.contains(collection) && layout.isStagedOnly(collection))
+                .forEach(reloads::observeRestart);
         List<PendingRange> removed = removeRanges(scope);
         removed.stream()
                 .map(PendingRange::collection)

@@ -481,6 +481,7 @@ public final class StreamProtocol {
                     snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
                     monitor.observeDiscontinuity(event.collections(), nowNanos);
                 }
+                monitor.findRenameTarget(event.collections()).ifPresent(staged::observeRename);
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}

@@ -13,6 +13,7 @@ import io.sentinelsync.replicator.index.IndexRecords;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.ReloadState;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.StagingState;
 import io.sentinelsync.replicator.log.StorageLag;
@@ -170,7 +171,11 @@ final class StatusReporter {
             remainingSeconds = NANOSECONDS.toSeconds((long) remainingNanos);
         }
         return new StreamStatus.SnapshotProgress(
-                plan.scannedDocumentCount(), plan.scannedBytes(), sample.fraction(), remainingSeconds);
+                plan.scannedDocumentCount(),
+                plan.scannedBytes(),
+                sample.fraction(),
+                remainingSeconds,
+                ReloadState.readFrom(index).hasListedDrop());
     }
 
     private List<StreamStatus.RejectedDocument> listRejectedDocuments() {
