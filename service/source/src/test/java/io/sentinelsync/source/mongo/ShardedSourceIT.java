@@ -250,12 +250,15 @@ class ShardedSourceIT {
                 return false;
             }
             // Which of the two writes is marked depends on their cluster times, which can be equal.
-            assertThat(insertFlags).doesNotContain(false);
+            assertThat(insertFlags).doesNotContain(false).hasSize(2 - scans.size());
             assertThat(events)
                     .filteredOn(ChangeEvent.Discontinuity.class::isInstance)
                     .map(event -> ((ChangeEvent.Discontinuity) event).collections())
                     .containsOnly(List.of("orders"));
-            return scans.contains("reorderedDelete");
+            return scans.contains("reorderedDelete")
+                    && events.stream()
+                            .anyMatch(event -> event instanceof ChangeEvent.Discontinuity scan
+                                    && scan.reason().contains("reverse order"));
         });
     }
 
