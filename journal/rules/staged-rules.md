@@ -55,6 +55,16 @@ users forward while the old stream waits. The first version read the status's re
 The staged wait at first took every restart of a scan for a drop. With 80 inserts a second, a rename 2 s after the deployment delayed the switch for the whole test of 45 s, because no poll had measured that rate yet.
 It now shares `ReloadWait`'s tests for a rename and releases an unchanged identity. It has no size bound, because an incomplete scan does not give the earlier size. A real drop before the rate is measured is a known issue.
 
+### Loss of the log
+
+A stream that loses a log while it stages rules is rebuilt with those rules, and nothing is left to compare them with. A model tester showed that a misspelled filter then takes every client from 25 rows to 0.
+
+| Option | Result |
+|---|---|
+| Rebuild the served rules, and discard the staged ones | The earlier behavior. A revocation that the operator has deployed never applies |
+| Rebuild the served rules under their number, and queue the staged ones as a migration | Keeps both the revocation and the checks. Not built: two streams would share a version number, and `rules deploy`, restores and token policies would have to handle that |
+| **Rebuild the staged rules** | Kept, as a known issue. An automatic migration behaves the same, and deploying the earlier rules restores the rows |
+
 ### Row counts with stream shards
 
 One row counts a document for its table. While rules are staged, the rows that both versions have come first, so each version has exactly one such row. After the switch, that can be another row than a fresh evaluation chooses.

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which rules and version number the rebuild has if a stream is lost while a deployment is staged or held. */
 class LossDuringStagingTest {
@@ -33,6 +35,19 @@ class LossDuringStagingTest {
     @Test
     void rebuildsTheServedRulesIfTheStagedOnesFailTheChecks() {
         assertRebuilt(rebuildStream(getState(), List.of("Rows would be lost.")), "first", 3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "StreamComparison has no rows to compare while the active stream lacks a log.",
+            withExceptions = AssertionError.class)
+    void publishesNoUncheckedRulesAfterTheLossOfALog() {
+        StreamId lostId = getState().active().id();
+
+        RuleSetState rebuilt = rebuildStream(
+                getState(), state -> state.active().id().equals(lostId) ? List.of() : List.of("Rows would be lost."));
+
+        assertThat(rebuilt.active().rulesText()).contains("first");
     }
 
     @Test
@@ -66,11 +81,14 @@ class LossDuringStagingTest {
 
     /** Loses the active stream of {@code initial}, and returns the state 20 s later. Other rules get {@code holdReasons}. */
     private static RuleSetState rebuildStream(RuleSetState initial, List<String> holdReasons) {
+        return rebuildStream(
+                initial, state -> state.candidate().stream().rulesText().contains("first") ? List.of() : holdReasons);
+    }
+
+    private static RuleSetState rebuildStream(RuleSetState initial, Function<RuleSetState, List<String>> holdCheck) {
         var random = new Random(1);
-        var planner = new MigrationPlanner(
-                () -> StreamId.generate(random),
-                state -> Optional.of(
-                        state.candidate().stream().rulesText().contains("first") ? List.of() : holdReasons));
+        var planner =
+                new MigrationPlanner(() -> StreamId.generate(random), state -> Optional.of(holdCheck.apply(state)));
         RuleSetState state = initial;
         for (int step = 0; step < 20; step++) {
             state = planner.planStep(
