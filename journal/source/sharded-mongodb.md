@@ -204,6 +204,9 @@ source shard at another time, and lets events outrank the chunk. It finds no vio
 
 A write that the cursor marks still restarts the scan of its whole collection, so marks that recur faster than that scan keep it from ending. The manual lists the writes that cause them.
 
+A fifth model tester found that a duplicate in a staged scan failed the staging, although the error said that replication would continue after a delete. That error had the code `COLLECTION_UNSUPPORTED`, which ends a staging.
+It is now `DUPLICATE_DOCUMENT_ID`, so the scan retries. The delete is a marked write, which restarts the scan of that collection only.
+
 ## Faults on real clusters
 
 `bench` ran `full-writes.yaml` at about 900 writes/s for 75 s through two mongos, while it crashed the sentinel writer, the stream's leader and the readers, and then paused the writer. The source shards and the config server had three members each.

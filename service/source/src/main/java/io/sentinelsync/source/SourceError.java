@@ -35,6 +35,8 @@ public enum SourceError implements ErrorCode {
     CHANGE_STREAMS_DISABLED(Kind.MISCONFIGURED),
     /** A collection lacks post-images, and the user may not enable them. See docs/source.md#post-images. */
     POST_IMAGES_DISABLED(Kind.MISCONFIGURED),
+    /** Several shards of the source have a document with the ID in the message. The scan continues once only one is left. */
+    DUPLICATE_DOCUMENT_ID(Kind.MISCONFIGURED),
     /** The rules name a collection that cannot be replicated. See docs/source.md#collections-and-documents. */
     COLLECTION_UNSUPPORTED(Kind.MISCONFIGURED);
 

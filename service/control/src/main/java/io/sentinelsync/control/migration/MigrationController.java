@@ -49,7 +49,8 @@ public final class MigrationController implements AutoCloseable {
     private static final Set<String> BLOCKING_REASON_CODES = Set.of(
             ReplicatorError.DISK_FULL.name(),
             ReplicatorError.DISK_QUOTA_EXCEEDED.name(),
-            SourceError.COLLECTION_UNSUPPORTED.name());
+            SourceError.COLLECTION_UNSUPPORTED.name(),
+            SourceError.DUPLICATE_DOCUMENT_ID.name());
 
     private final ClusterClient cluster;
     private final EventLog events;

@@ -297,7 +297,7 @@ final class CollectionScanner {
                             .formatted(key, collection));
         }
         return new SourceException(
-                SourceError.COLLECTION_UNSUPPORTED,
+                SourceError.DUPLICATE_DOCUMENT_ID,
                 "The collection %s has documents with the same %s on several source shards.".formatted(collection, key),
                 "delete all but one of them, or store them under another _id. Replication then continues by itself.");
     }

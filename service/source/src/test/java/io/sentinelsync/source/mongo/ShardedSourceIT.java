@@ -572,7 +572,7 @@ class ShardedSourceIT {
         orders.insertOne(parseOrder("{_id: 3, region: 0}"));
         for (int pageSize : List.of(1, 2, 4, 10)) {
             assertFailsWith(
-                    SourceError.COLLECTION_UNSUPPORTED,
+                    SourceError.DUPLICATE_DOCUMENT_ID,
                     "the same {\"_id\": 3} on several source shards",
                     () -> countScannedDocuments(pageSize));
         }
