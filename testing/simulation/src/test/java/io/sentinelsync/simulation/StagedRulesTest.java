@@ -283,6 +283,18 @@ class StagedRulesTest {
     }
 
     @Test
+    void doesNotWaitAfterAnUnreportedRenameThatFollowsTheFirstPoll() {
+        source.putDocument("replacement", 0, SECOND_OWNER, false);
+        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
+
+        simulation.moveCollectionSilently("replacement", LOGS);
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+        loop.runFor(Duration.ofSeconds(2));
+
+        assertCompletesDuringInserts();
+    }
+
+    @Test
     void doesNotWaitAfterARestartThatKeepsTheIdentityOfAStagedCollection() {
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
 

@@ -8,11 +8,11 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.GrowthMeter;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,11 +89,11 @@ final class StagedReloadWait {
         rates.observePollRequest(nowNanos);
     }
 
-    /** Reports a poll that has shown the recorded identities of {@code unchanged}. Returns whether it has released a collection. */
-    boolean observePoll(CollectionPoll poll, Set<String> unchanged) {
-        Set<String> unscanned = new HashSet<>(getCollections());
-        poll.ranges().forEach(range -> unscanned.add(range.collection()));
-        rates.confirmInserts(Sets.difference(unchanged, getCollections()), unscanned);
+    /** Reports a poll that has changed no recorded identity. A later drop follows it, also of a collection that it lists first. Returns whether it has released a collection. */
+    boolean observePoll(CollectionPoll poll) {
+        Set<String> listedNames =
+                poll.collections().stream().map(CollectionInfo::name).collect(Collectors.toSet());
+        rates.confirmInserts(Sets.difference(listedNames, getCollections()), getCollections());
         boolean hasReleased = false;
         for (CollectionInfo listed : poll.collections()) {
             String earlierIdentity = unlistedIdentities.get(listed.name());

@@ -255,7 +255,7 @@ final class StagedScanner {
             return;
         }
         nextPollNanos = OptionalLong.of(nowNanos + pollIntervalNanos);
-        isChanged |= reloads.observePoll(poll, catalog.getIdentities().keySet());
+        isChanged |= reloads.observePoll(poll);
         Set<String> skipped = poll.collections().stream()
                 .map(CollectionInfo::name)
                 .filter(name -> !needsScan(name))
