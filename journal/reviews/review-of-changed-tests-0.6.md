@@ -99,3 +99,11 @@ Another model reviewer, which wrote none of them, read every changed line of the
 | `EarlierReleaseTest`, `LaggingStreamsTest` | Stricter | The former cases keep their assertions, and there are three new ones |
 | `MongoServer` | As strict | It can also start a configuration server and a router |
 | Thirteen other classes | Unchanged | Only the path of a journal entry changed, in the reason of an expected failure or in a comment |
+
+A model that did not write them reviewed three later changes:
+
+| Test | Verdict | Why |
+|---|---|---|
+| `PipelineTermTest` | As strict | Its assertions and attempts are unchanged. It now runs while no other test does, because saturated cores cause the elections that it counts |
+| `BenchPlanIT` | As strict | It writes the plan in its own process, and still runs it with the launcher |
+| `MigrationPlannerTest` | As strict | Two cases expect the exact version 3 instead of 2, because a rebuild no longer takes the number of the rules that it discards |
