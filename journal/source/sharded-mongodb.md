@@ -186,7 +186,7 @@ With both corrections, 2,000 runs of 1,000 seeds pass, half of them with a quart
 `RecentInserts` stays: the snapshot can lack a document whose delete is still to arrive, and that class marks the delete.
 
 A batch with a write to a sharded collection costs one query of `config.collections`. With inserts or deletes, it costs one snapshot read for each such collection, and a second query of `config.collections`. We have not measured that cost.
-A replica set runs none of this code. The re-snapshot after a transaction that deletes and inserts over 65,536 IDs remains. The test property stays until an independent check has passed.
+A replica set runs none of this code. The re-snapshot after a transaction that deletes and inserts over 65,536 IDs remains.
 
 ## A scan that never ended
 

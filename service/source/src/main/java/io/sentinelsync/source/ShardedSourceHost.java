@@ -4,12 +4,6 @@ import java.nio.file.Path;
 
 /** What the adapter needs from its process to replicate a sharded MongoDB. No method blocks. */
 public interface ShardedSourceHost {
-    /**
-     * The system property without which every process refuses a sharded MongoDB. It is off because the handling of an {@code _id}
-     * that two source shards have at once has not passed an independent check. Remove it then; see journal/source/sharded-mongodb.md.
-     */
-    String TEST_PROPERTY = "sentinelsync.test.shardedSource";
-
     /** For a process that is no node of a cluster, such as {@code doctor}. */
     ShardedSourceHost STANDALONE = new ShardedSourceHost() {
         @Override

@@ -96,12 +96,6 @@ public final class MongoServer implements AutoCloseable {
         return secondary;
     }
 
-    /** Starts the router of a sharded cluster; {@code configServer} was started with the option --configsvr. */
-    public static MongoServer startRouter(Path directory, MongoServer configServer) throws IOException {
-        return new MongoServer(
-                directory, List.of("mongos", "--configdb=" + REPLICA_SET + "/" + configServer.getAddress()));
-    }
-
     /** Starts a process of a cluster with access control. Its client authenticates as the cluster's own user. */
     static MongoServer startWithKeyFile(Path directory, Path keyFile, List<String> programAndOptions)
             throws IOException {
@@ -243,8 +237,8 @@ public final class MongoServer implements AutoCloseable {
     }
 
     private void initiateReplicaSet() {
-        runAdminCommand("{replSetInitiate: {_id: '%s', configsvr: %b, members: [{_id: 0, host: '%s'}]}}"
-                .formatted(REPLICA_SET, command.contains("--configsvr"), getAddress()));
+        runAdminCommand(
+                "{replSetInitiate: {_id: '%s', members: [{_id: 0, host: '%s'}]}}".formatted(REPLICA_SET, getAddress()));
         waitUntilHelloHas("isWritablePrimary");
     }
 

@@ -49,7 +49,6 @@ public final class ShardedMongo implements AutoCloseable {
 
     /** {@code memberCounts} has the size of each source shard. Only the first two are added, and {@link #addShard} adds another. */
     public static ShardedMongo start(Path directory, int... memberCounts) throws IOException {
-        System.setProperty(ShardedSourceHost.TEST_PROPERTY, "true");
         var cluster = new ShardedMongo(directory);
         try {
             cluster.startServers(memberCounts);
@@ -160,7 +159,6 @@ public final class ShardedMongo implements AutoCloseable {
 
     @Override
     public void close() {
-        System.clearProperty(ShardedSourceHost.TEST_PROPERTY);
         if (application != null) {
             application.close();
         }

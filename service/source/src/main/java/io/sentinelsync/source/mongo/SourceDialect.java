@@ -51,9 +51,6 @@ enum SourceDialect {
             return DOCUMENTDB;
         }
         if (new BsonString("isdbgrid").equals(hello.get("msg"))) {
-            if (!Boolean.getBoolean(ShardedSourceHost.TEST_PROPERTY)) {
-                throw createShardedError();
-            }
             int routerVersion = hello.getNumber("maxWireVersion").intValue();
             if (routerVersion < MONGODB_7_WIRE_VERSION) {
                 throw new SourceException(
@@ -82,8 +79,8 @@ enum SourceDialect {
     static SourceException createShardedError() {
         return new SourceException(
                 SourceError.SOURCE_SHARDED,
-                "The source is sharded. Its change stream does not keep the order of writes on different shards, so a"
+                "The DocumentDB source is sharded. Its change stream does not keep the order of writes on different shards, so a"
                         + " checkpoint could be answered early.",
-                "use a MongoDB replica set or an Azure DocumentDB cluster with one shard.");
+                "use MongoDB or an Azure DocumentDB cluster with one shard.");
     }
 }

@@ -75,18 +75,6 @@ class SourceRequirementsIT {
     }
 
     @Test
-    void refusesShardedClusterBeforeWritingToIt() throws IOException {
-        try (var configServer = MongoServer.startReplicaSet(directory.resolve("config"), "--configsvr");
-                var router = MongoServer.startRouter(directory.resolve("router"), configServer);
-                MongoSource source = connectSource(router.getUri())) {
-            assertFailsWith(SourceError.SOURCE_SHARDED, "Remedy", () -> source.openCursor(STREAM, FILTER, null));
-            assertFailsWith(
-                    SourceError.SOURCE_SHARDED, "Remedy", () -> source.replaceSentinel(null, new BsonDocument()));
-            assertThat(findErrors(router.getUri())).map(Finding::check).containsExactly("topology");
-        }
-    }
-
-    @Test
     void needsOnlyReadWriteRoleAndNeverReportsPassword() throws Exception {
         Path keyFile = Files.writeString(directory.resolve("key"), "replicasetkey");
         Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-------"));

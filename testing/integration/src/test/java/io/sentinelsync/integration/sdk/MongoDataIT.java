@@ -205,25 +205,6 @@ class MongoDataIT {
         assertThat(getResnapshotCount("later")).isEqualTo(1);
     }
 
-    @Test
-    void refusesShardedSourceWithRemedy() throws IOException {
-        try (var configServer = MongoServer.startReplicaSet(directory.resolve("config"), "--configsvr");
-                var router = MongoServer.startRouter(directory.resolve("router"), configServer);
-                var sharded = LocalCluster.start(new LocalClusterSettings(directory.resolve("sharded"))
-                        .setNodeCount(1)
-                        .setSourceUri(router.getUri()))) {
-            sharded.getAdmin().deployRules("default", FieldOpsExample.readRules());
-
-            waitUntilStalled(sharded, "default", "Remedy: use a MongoDB replica set");
-
-            assertThat(sharded.getAdmin()
-                            .getActiveStream("default")
-                            .required("checkpointId")
-                            .asLong())
-                    .isZero();
-        }
-    }
-
     private SdkClient deployAndConnect(String ruleSet, String query) throws IOException {
         deployQuery(ruleSet, query);
         return connectClient(ruleSet, SdkClient.Options.HTTP);
