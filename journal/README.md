@@ -126,6 +126,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Traces that blamed the wrong stage](measurements/trace-stages.md)
 - [Messages, wake-ups and collector threads](measurements/wake-ups.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
+- [Release 0.6 on many machines, and 2 TB](measurements/release-0.6-at-scale.md)
 
 ### Tests and tools
 
