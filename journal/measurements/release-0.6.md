@@ -109,3 +109,99 @@ The table has the rule set that reads the collection; the other was within 3% of
 | 0.5.0 | 5.5; 4.3; 3.1 | 7.4; 5.9; 3.6 |
 
 The median p50 is 0.69 of 0.5.0's, which **misses** the target of a quarter.
+
+## Failures
+
+Commit 058cb4cb ran `workloads/failover.yaml --scale-down` three times, with the seeds 9200 to 9202: five nodes of two cores, 40,000 clients, the shipped HAProxy and `sdk_retry_delay_ms: 200`.
+**Release 0.5.0 ran it only once,** with 9200. No run had a violation, and all missed the workload's limits. The source's write p99 was 11; 11; 15, and 13 for 0.5.0. The host wait was 6; 24; 129 s, and 13 s.
+Each figure is the p99 in the 15 s around the fault.
+
+| Fault | Clients | 0.6.0 | 0.5.0 | Target | Met |
+|---|---|---|---|---|---|
+| The node with most clients is destroyed | All | 1,393; 557; 856 | 2,638 | 1,200 | In two runs |
+| | Of other nodes | 121; 94; 387 | 210 | | |
+| Its replacement fills, for 30 s | All | 89; 65; 75 | 109 | 100 | Yes |
+| The sentinel writer loses power | All | 1,442; 983; 1,466 | 2,736 | 1,200 | In one run |
+| | Of other nodes | 317; 194; 508 | 305 | 500 | In two runs |
+| A stream's leader pauses for 8 s | All | 2,753; 1,974; 123 | 21,365 | 1,200 | In one run |
+| | Of other nodes | 995; 481; 82 | 20,447 | 500 | In two runs |
+| The node with most clients crashes | All | 6,160; 3,637; 8,847 | 7,274 | | |
+| | Of other nodes | 1,761; 598; 3,113 | 1,827 | 200 | **No** |
+
+The crash is now the worst case. Clients stay where they reconnected, so after three faults the busiest node probably has far more than a fifth of them; their number was not recorded.
+The gateways refused 8,898; 13,879; 18,968 streams with 429. The 16,872 refusals with 503 of 0.5.0's run did not recur in that quantity: no run of 0.6.0 had more than 300.
+
+**Two measurements spoiled each other.** The runs were extended to 265 s. From second 240, the node that led most streams ran on one core for 20 ms of every 100 ms, for 25 s.
+But the rolling restart, which was planned to end at 225 s, had not ended in the runs of 0.6.0. So they give no figure for the rolling restart, and only an upper bound for a slow leader.
+
+| A leader at 0.2 cores: the other nodes' clients | 0.6.0 | 0.5.0 |
+|---|---|---|
+| The first 5 s | 305 / 21,278; 4,260 / 11,693; 618 / 18,643 | 2,359 / 27,748 |
+| The next 19 s | 1,581 / 18,088; 107 / 3,490; 676 / 15,925 | 3,391 / 20,447 |
+
+The node led five or six streams before, and none after the 25 s, in both releases. No run was back to normal within 5 s.
+
+**The runs for a lost zone had violations, and do not count.** The same workload ran on three nodes of four cores, one of which lost power and stayed down, with a drain of 20 s.
+
+| | `no_lost_answer` | `final_convergence` | Streams refused with 429 | The surviving nodes' clients | The source's write p99 |
+|---|---|---|---|---|---|
+| 0.6.0 | 235; 248 | 7,958; 7,589 | 280,103; 424,464 | 68 / 18,743; 65 / 8,159 | 11; 12 |
+| 0.5.0 | 249 | 8,005 | 226,561 | 10,355 / 23,593 | 11 |
+
+The setup was probably too small: a process had 20,000 file descriptors, so two nodes cannot admit 40,000 clients, and about 8,000 never reconnected. That cause was not confirmed by a run with more nodes.
+
+## Stream shards on one machine
+
+Commit 058cb4cb ran `workloads/full-writes.yaml --tls --processes 3 --cold-data 0 --hot-data 0.5 --warmup 20`, once for each number of shards, with the seed 9300 plus that number.
+The write rate rose in four steps of 10 s, and the drain was 25 s instead of 60. The host wait was 29 s in all. Each cell has the confirmation, the own share's p99 and the service's cores.
+
+| Writes/s | 1 shard | 2 | 4 | 8 | The source's write p99, in that order |
+|---|---|---|---|---|---|
+| 29,000 | 27 / 49, 20, 5.3 | 32 / 56, 30, 6.5 | 30 / 58, 29, 7.3 | 32 / 70, 35, 8.4 | 15; 15; 17; 17 |
+| 44,000 | 34 / 67, 29, 6.4 | 41 / 94, 47, 8.0 | 36 / 75, 35, 9.0 | 37 / 74, 37, 9.5 | 21; 24; 22; 21 |
+| 58,000 | 43 / 87, 38, 8.0 | 46 / 118, 76, 9.7 | 47 / 145, 68, 11.0 | 42 / 80, 36, 11.2 | 23; 27; 34; 24 |
+| 73,000 | 1,671 / 4,162, 3,604, 10.7 | 70 / 248, 148, 11.7 | 68 / 257, 226, 12.8 | 79 / 215, 89, 13.2 | 1,163; 65; 37; 49 |
+
+The runs with 2, 4 and 8 shards had no violation, and are invalid for the source's write latency. **The run with one shard had 1,137 violations.** The first was of `final_convergence`, for a client without any checkpoint;
+the kinds of the others were not kept. The overload of the last step probably outlasted the drain, but that was not diagnosed.
+
+The target of 75,000 writes/s with an own share under 100 ms is not shown: eight shards held 73,000 for 10 s of an invalid run. The steps are too short to show a sustained rate.
+One shard keeps up with the third step, so one machine cannot show the target of 3.2 for four shards.
+
+To time a failover, four clusters of three nodes ran at once, on eight cores each, with a tenth of that workload's writes and 100 edits/s. A leader was killed. All four runs had no violation, and are invalid for the source's write latency.
+
+| Shards | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| The other nodes' clients, p99 | 1,475 | 979 | 1,286 | 1,335 |
+| Their maximum | 1,592 | 1,340 | 1,446 | 1,562 |
+| The source's write p99 | 35 | 26 | 37 | 48 |
+
+The stall does not grow with the shards. These clusters were short of CPU, with a p50 of 61 to 132 ms. The host wait of this and the next two sections was 41 s.
+
+## A staged change
+
+The same commit ran `workloads/snapshots.yaml --cold-data 0.3 --seed 9330` once, on five nodes, with one stream that did not read `closed_orders`. Under 3,000 writes/s, the admin API then added a sync stream on that collection, to which no client subscribed.
+
+| Measure | Result |
+|---|---|
+| Scanned | 1,469,588 documents and 2.94 GB, which is the size of that collection |
+| From the deployment to the switch | 45 s |
+| Confirmations before | 18 / 30 |
+| Confirmations meanwhile | 27 / 73, and at most 332 |
+| Full downloads, or repeated operations | None |
+| The source's write p99 | 13 |
+
+These figures are within the targets. But the run **failed with one violation** of `no_silent_resnapshot`: the benchmark did not make the deployment, and reported the scan, which status shows under `staging`, as one without a snapshot.
+
+## Clients per core, and an idle client
+
+The same commit and 0.5.0 ran `workloads/one-bucket.yaml --scale 2.5 --warmup 30 --duration 30 --seed 9320` once, at the same time, on 16 cores each. That is 50,000 clients on the simulator. Neither had a violation.
+
+| | Confirmation | Cores | Clients per core | The source's write p99 | Verdict |
+|---|---|---|---|---|---|
+| 0.6.0 | 20 / 54 | 2.10 | 23,800 | 19.6 | Passed |
+| 0.5.0 | 32 / 85 | 1.94 | 25,800 | 23.0 | Invalid |
+
+That is 24 times the 1,010 of [the peer](peer-comparison.md), and not 35. The method differs from that comparison's, which used MongoDB, 60,000 clients and four cores, and the peer did not run again.
+
+One node with `-Xmx1g` and no TLS went from 2,000 to 14,000 idle HTTP clients with six buckets each. For each client it grew by 6.2 KiB of live heap and 10.7 KiB of resident memory, or 13.0 KiB after a full collection at both ends. The target is 16 KiB.
