@@ -4,6 +4,35 @@ Each benchmark had an otherwise idle virtual machine of 32 cores (AMD EPYC) and 
 Semicolons separate runs, latencies are in ms, and `a / b` is p50 / p99 for clients on a data-centre link. Release 0.5.0 is 06f8aff. Each release ran its own `bench` and simulator.
 *Host wait* is the time for which the machine's virtual CPUs waited for their host, summed over a whole script. Own share excludes the stage `round` since 0.6.0, so it does not compare releases.
 
+## A tenth of the peak
+
+Commit f2295cda alternated with 0.5.0 on the simulator. No run had a violation or was invalid. The runs of 0.6.0 met the workload's limits, and those of 0.5.0 did not.
+
+```sh
+bin/sentinel-sync bench --workload workloads/peak.yaml --scale-down --cold-data 0 --hot-data 0.1 --warmup 40 --duration 40 --seed 9400 # Then 9401 and 9402.
+```
+
+| | 0.6.0 | 0.5.0 | Ratio of medians | Target | Met |
+|---|---|---|---|---|---|
+| Confirmation p50 | 19.8; 19.1; 18.4 | 36.1; 34.8; 37.4 | 0.53 | 17 | **No** |
+| Confirmation p99 | 37.4; 38.4; 36.4 | 70.1; 55.6; 64.5 | 0.58 | 28 | **No** |
+| Cores | 3.96; 3.73; 3.71 | 4.17; 4.24; 4.46 | 0.88 | 2.0 | **No** |
+| Network bytes per source byte | 8.8; 8.8; 9.7 | 11.1; 10.8; 10.6 | 0.81 | 7 | **No** |
+| Disk bytes per source byte, with the simulator's | 34.8; 36.0; 36.0 | 36.5; 37.4; 36.6 | 0.98 | 14 | Not shown |
+| Sentinel writes/s | 82; 83; 83 | 148; 148; 147 | 0.56 | 300 | Yes |
+| Propagation p50, all collections | 50; 50; 49 | 42; 42; 41 | 1.2 | | |
+| Its p99 | 807; 926; 803 | 791; 897; 803 | 1.0 | | |
+| The source's write p99 | 9.0; 8.6; 8.3 | 14.0; 9.3; 10.2 | | | |
+| Host wait, s | 3; 3; 1 | 1; 2; 9 | | | |
+
+The first working version, 74d2f33, ran once, and f2295cda after it, with `--scale-down --scale 0.05 --cold-data 0 --warmup 25 --duration 25 --seed 9410`. That is 20,000 clients and 1,500 writes/s.
+Neither had a violation, and both missed only the workload's limit of 2.6 cores. The first version has no reads of the catalog before an answer.
+
+| | Confirmation | Cores | Propagation, all collections | First snapshots, s | The source's write p99 |
+|---|---|---|---|---|---|
+| 0.6.0 | 17.7 / 35.6 | 3.22 | 54 / 860 | 59 | 9.2 |
+| 74d2f33 | 11.8 / 36.9 | 4.46 | 42 / 96 | 74 | 12.7 |
+
 ## Growth with the data
 
 Commit fec2aff6 ran `workloads/snapshots.yaml` with one stream of four shards, six nodes (a heap of 3.2 GiB and a cache of 2 GiB each) and a simulator with one voter.
@@ -140,6 +169,9 @@ But the rolling restart, which was planned to end at 225 s, had not ended in the
 | The next 19 s | 1,581 / 18,088; 107 / 3,490; 676 / 15,925 | 3,391 / 20,447 |
 
 The node led five or six streams before, and none after the 25 s, in both releases. No run was back to normal within 5 s.
+
+Commit f2295cda then ran that workload once with the rolling restart as its only fault, for 100 s and with the seed 9420. The restart took 124 s, so its end had no load.
+Confirmations were 27 / 401 and at most 1,430, which **misses** the target of 150. The run was valid and had no violation; the source's write p99 was 11.
 
 **The runs for a lost zone had violations, and do not count.** The same workload ran on three nodes of four cores, one of which lost power and stayed down, with a drain of 20 s.
 
