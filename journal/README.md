@@ -144,6 +144,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Fault campaign](reviews/fault-campaign.md)
 - [Independent check of release 0.3.0](reviews/independent-check-0.3.md)
 - [Independent check of release 0.4.0](reviews/independent-check-0.4.md)
+- [The recorded checks of 0.6.0](reviews/independent-check-0.6.md)
 - [The recorded check of 0.5.0](reviews/independent-check-0.5.md)
 - [Independent check after spools and shared snapshots](reviews/independent-check-ingest.md)
 - [Independent check of the promises](reviews/independent-check.md)

@@ -49,3 +49,57 @@ It is one run of 0.6.0, without violations, re-snapshots or a comparison with 0.
 - These machines were noisy: without a fault, the p99 was higher than during the pause. In the first 30 s that time was in `spool`, `raft` and `evaluation`.
 - The power loss's first ten seconds had a p99 of 2,056 in the first second, and under 400 after the fourth. The source then stalled for 5 s, and some streams' own checks took 5.3 s. We do not know whether the fault caused that stall.
 - The service used 41 to 44 cores in the busiest second of each reconnection wave, and 24.6 in the last 20 s, after six minutes of load. Clients got 14,596 responses with status 429, and repeated those connections.
+
+## The user's size
+
+[On one machine](release-0.6.md#growth-with-the-data), only compaction had grown faster than the data. The run then used `peak-one-rule-set.yaml` without its second version, with `--shards 16 --warmup 120 --duration 480 --seed 9521`:
+1,020,657,560 documents of 1,997 GB, 400,000 clients, 30,000 writes/s and 833 edits/s. The twelve rule sets of `peak.yaml` select 1.6 times as much, which these disks could not hold.
+
+| Machines | Cores | Processes |
+|---|---|---|
+| 16 | 8 | A node with the roles `replicator` and `gateway`, and a gateway-only node |
+| 256 | 1 | A node with the role `storage`, which holds three partitions. A machine has 25 GB of free disk, whatever its cores |
+| 12 | 4 or 8 | The simulator, with one voter and ten routers |
+| 8 | 6 | The generator |
+
+We edited the roles in the output of `bench plan`, and removed the storage nodes from its `cluster.json`. **The benchmark's cores and bytes therefore omit the storage nodes.** All other settings were the defaults. It is one run.
+
+### The first snapshot
+
+No writes ran during it. It took 3,742 s until servable, which is 534 MB/s; the source allows 800.
+
+| Minutes | GB at their end | MB/s |
+|---|---|---|
+| 0 to 29 | 1,236 | 720 |
+| To 41 | 1,713 | 620 |
+| To 50 | 1,910 | 400 |
+| To 58 | 1,993 | 170 |
+| To 62 | 1,997 | 17 |
+
+- **The last 4% took 20% of the time.** A collection is divided once, into 128 sampled ranges, and an idle channel takes over none. So ever fewer channels read; the last four minutes ran at about the rate of one.
+  Moving ranges to idle channels is the next thing to try. At the first half's rate, the snapshot would take 46 minutes.
+- From minute 41 to 56, the workers logged about 10,000 warnings that the scan "may be divided unevenly", which we first took for failed attempts to divide it again. By the code, they are queries for the last key of a range that had
+  outgrown its estimate, and each reached its limit of 1 s on the simulator. We did not measure their cost.
+- The estimate of the remaining time uses the mean rate, so it said 1 to 10 s for the last six minutes.
+- A storage node held 13 GB, which is 1.67 bytes for each source byte, as on one machine. Compactions took up to 9 GB more for a moment. The indexes took 110 GB, or 36 bytes for each document and copy.
+- A replicator's resident memory reached 7.5 GB, and 8.5 GB with four logs. Status showed seven changes of a shard's leader in samples 30 s apart.
+
+### The peak on that data
+
+**The run had no violation, no re-snapshot and no full download** in 500,116 edits and 51 million checkpoints. The benchmark rated it invalid, because the source's write p99 was 62 ms. The 32 nodes with gateways used 22 cores.
+
+| Window | Confirmation p50 / p99 | The source's write p99 | |
+|---|---|---|---|
+| All 480 s | 180 / 938 | 62 | |
+| No fault, 44 s | 164 / 522 | 37 | |
+| A storage node is killed and emptied, 15 s | 160 / 532 | 41 | |
+| It refills, 135 s of it | 164 / 565 | 43 | It copied 12.3 GB in 290 s on its one core |
+| A machine with a leader and 25,000 clients is killed and emptied, 15 s | 236 / 1,409 | 56 | The others' p99 was 1,376. The slowest of its own clients took 30 s, which is the workload's request timeout; there was no load balancer |
+| It refills, 62 s | 206 / 778 | 90 | It copied 7 GB of indexes in about 60 s, and then led its shard again |
+| `verify --replicas-only` runs, 90 s | 196 / 1,204 | 76 | |
+
+The median is more than twice that of twelve streams on 3.8 GB. A confirmation waits for the slowest of 16 leaders on these machines, and 12,500 clients shared each leader's process. The report has no traces, so we could not divide that time.
+
+**`verify` did not finish.** It reads one page at a time, and compared 1.5 million rows in 100 s, without a difference. A billion rows would take 19 hours, before the comparison with the source.
+So the data was checked by the clients: each checked every row that it received, and about 50 clients of each generator process downloaded their whole slice. That covers about 0.4% of the cold documents.
+Verifying several partitions at once, on their owners, would remove that limit.
