@@ -2,13 +2,14 @@
 
 Each of the earlier checks' 114 scripts runs the release archive as separate processes. Most show one earlier bug, and three record a history under random faults.
 They had not run since the features of 0.6 landed. A model ran them unchanged, four at once on eight cores of a 32-core machine whose load average was between 39 and 200.
-They found no regression. Commits after 058cb4cb are not covered, and most controls did not run.
+They found no regression. Most controls did not run.
 
 | Commit | Scripts | MongoDB | Exit status 0 |
 |---|---|---|---|
 | fec2aff6 | All 114 | 7.0.34 | 109 |
 | fec2aff6 | 94 that use MongoDB, without the first two rows below | 8.0.23 | 94 |
 | 058cb4cb | 112, without the two obsolete ones | 7.0.34 | 109 |
+| f2295cda, after the last change of the code | The same | 7.0.34 | 109, of which one ran again because `mongodump` was missing |
 
 ## The other results
 
@@ -17,8 +18,8 @@ They found no regression. Commits after 058cb4cb are not covered, and most contr
 | `move-source-during-upgrade`, `partition-copy-from-earlier-release` | A node exits with `FEATURE_LEVEL_UNSUPPORTED` | Obsolete: they run 0.2.0 beside this release |
 | `altered-change-stream` | A stale row, at both commits | Expected: its proxy omits an event, which violates assumption A4 |
 | `read-time-image-tears-checkpoint` | Expected to fail, but passed in all 5 runs | The stream re-snapshotted with `RESUME_MISMATCH` in each run. That does not show that a source which violates A2 is safe |
-| `loss-and-replacements` | Exit status 1 in all 5 runs | By design; see [below](#drops-and-the-loss-of-all-nodes) |
-| `copy-large-row-timeout` at fec2aff6, `import-tail-oom` at 058cb4cb | The setup times out before a partition copy starts | Their setup condition; see [below](#a-setup-that-counts-log-segments) |
+| `loss-and-replacements` | Exit status 1 in all 6 runs | By design; see [below](#drops-and-the-loss-of-all-nodes) |
+| `copy-large-row-timeout` at fec2aff6 and f2295cda, `import-tail-oom` at 058cb4cb | The setup times out before a partition copy starts | Their setup condition; see [below](#a-setup-that-counts-log-segments) |
 
 ## Drops and the loss of all nodes
 
@@ -31,6 +32,7 @@ A separate tracer assigns a cause to each report, and checks those checkpoints f
 | fec2aff6 | 2 | 11,572 | 3,189 | 0 | 2,195 |
 | fec2aff6 | 3 | 11,282 | 3,254 | 44 | 2,148 |
 | 058cb4cb | 1 | 14,597 | 3,686 | 35 | 2,267 |
+| f2295cda | 1 | 14,193 | 2,886 | 50 | 2,036 |
 
 The driver deleted the history of the first run, also with seed 1, so its 30 reports of P2 and 1,833 error responses were not traced. They have the same three codes as those above.
 
