@@ -180,7 +180,8 @@ Confirmations were 27 / 401 and at most 1,430, which **misses** the target of 15
 | 0.6.0 | 235; 248 | 7,958; 7,589 | 280,103; 424,464 | 68 / 18,743; 65 / 8,159 | 11; 12 |
 | 0.5.0 | 249 | 8,005 | 226,561 | 10,355 / 23,593 | 11 |
 
-The setup was probably too small: a process had 20,000 file descriptors, so two nodes cannot admit 40,000 clients, and about 8,000 never reconnected. That cause was not confirmed by a run with more nodes.
+The setup was probably too small: a process had 20,000 file descriptors, so two nodes cannot admit 40,000 clients, and about 8,000 never reconnected. Commit f2295cda then ran the same with 28,000 clients, which two nodes can admit, and had no violation.
+On an otherwise idle development machine of 32 cores, the surviving nodes' clients had 18 / 73, and the run passed. On the same machine under other load they had 909 / 8,637, in an invalid run with a write p99 of 170.
 
 ## Stream shards on one machine
 
@@ -196,6 +197,7 @@ The write rate rose in four steps of 10 s, and the drain was 25 s instead of 60.
 
 The runs with 2, 4 and 8 shards had no violation, and are invalid for the source's write latency. **The run with one shard had 1,137 violations.** The first was of `final_convergence`, for a client without any checkpoint;
 the kinds of the others were not kept. The overload of the last step probably outlasted the drain, but that was not diagnosed.
+Commit f2295cda repeated that run with a drain of 180 s, on a machine under other load. The overload was far worse, with a write p99 of 72 s and only 63% of the writes offered, and the run had no violation.
 
 The target of 75,000 writes/s with an own share under 100 ms is not shown: eight shards held 73,000 for 10 s of an invalid run. The steps are too short to show a sustained rate.
 One shard keeps up with the third step, so one machine cannot show the target of 3.2 for four shards.
