@@ -165,6 +165,8 @@ class RpcTest {
         server.register(ECHO, request -> CompletableFuture.completedFuture(Bytes.EMPTY));
         callEcho(client, Bytes.EMPTY);
         var loopPermit = new CompletableFuture<Boolean>();
+        // The server waits too, or it would close the silent connection if these allocations took 5 s.
+        server.getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
         client.getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
         Bytes payload = Bytes.wrap(new byte[1 << 20]);
 
