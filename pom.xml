@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.sentinelsync</groupId>
   <artifactId>sentinel-sync</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Replicates a document database into sync storage for offline clients.</description>
   <licenses>

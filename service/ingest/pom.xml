@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.sentinelsync</groupId>
     <artifactId>sentinel-sync</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>sentinel-sync-ingest</artifactId>

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rpc implements AutoCloseable {
     /** The highest feature level of this release, which it announces on every connection. */
-    public static final int SUPPORTED_FEATURE_LEVEL = 6;
+    public static final int SUPPORTED_FEATURE_LEVEL = 7;
 
     /** The level of the earliest release with which this one exchanges messages. */
     public static final int MINIMUM_FEATURE_LEVEL = 5;

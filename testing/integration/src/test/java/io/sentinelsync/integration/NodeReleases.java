@@ -20,7 +20,8 @@ public final class NodeReleases {
         VERSION_0_2("36bac1b", 2),
         VERSION_0_3("c0bc2ce", 3),
         VERSION_0_4("7764389", 4),
-        VERSION_0_5("06f8aff", 5);
+        VERSION_0_5("06f8aff", 5),
+        VERSION_0_6("b3d1cfa", 6);
 
         private final String commit;
         private final int featureLevel;

@@ -22,6 +22,8 @@ public record FeatureLevel(@JsonValue int value) {
 
     public static final FeatureLevel LEVEL_6 = new FeatureLevel(6);
 
+    public static final FeatureLevel LEVEL_7 = new FeatureLevel(7);
+
     /**
      * The lowest level at which this release runs its services. Formats up to this level need no check before they are written. Data of
      * lower levels still opens, and a starting node raises the level of such metadata.

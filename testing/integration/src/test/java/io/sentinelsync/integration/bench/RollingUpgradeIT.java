@@ -14,6 +14,7 @@ import io.sentinelsync.bench.workload.Overrides;
 import io.sentinelsync.bench.workload.WorkloadFile;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.integration.NodeReleases;
+import io.sentinelsync.integration.NodeReleases.Release;
 import io.sentinelsync.localcluster.JsonAdminClient;
 import io.sentinelsync.source.MongoServer;
 import java.nio.file.Files;
@@ -25,26 +26,31 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Replaces real processes of the previous release one by one, under checked load. */
+/** Replaces real processes of an earlier release one by one, under checked load. */
 class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    @Test
-    void upgradesOnSimulator() throws Exception {
-        upgradeWithoutViolationOrResnapshot(UnaryOperator.identity());
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_0_5", "VERSION_0_6"})
+    void upgradesOnSimulator(Release previous) throws Exception {
+        upgradeWithoutViolationOrResnapshot(previous, UnaryOperator.identity());
     }
 
     @Test
     void upgradesOnMongoDb() throws Exception {
         try (MongoServer mongo = MongoServer.startReplicaSet(Files.createDirectory(directory.resolve("mongo")))) {
-            upgradeWithoutViolationOrResnapshot(settings -> settings.setMongoSource(mongo.getUri(), "bench"));
+            upgradeWithoutViolationOrResnapshot(
+                    Release.VERSION_0_6, settings -> settings.setMongoSource(mongo.getUri(), "bench"));
         }
     }
 
-    private void upgradeWithoutViolationOrResnapshot(UnaryOperator<BenchSettings> sourceSelector) throws Exception {
-        var releases = new NodeReleases(directory, NodeReleases.Release.VERSION_0_5);
+    private void upgradeWithoutViolationOrResnapshot(Release previous, UnaryOperator<BenchSettings> sourceSelector)
+            throws Exception {
+        var releases = new NodeReleases(directory, previous);
         String workload = BenchWorkloads.extendLightLoad("""
                 duration_s: 40
                 events:

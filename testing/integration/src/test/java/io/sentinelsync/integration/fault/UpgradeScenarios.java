@@ -84,7 +84,9 @@ abstract class UpgradeScenarios extends FaultClusterFixture {
         IntStream.range(0, 3).forEach(releases::selectCurrent);
         startNodes(listNodes().subList(1, 3));
         confirmEdit();
-        assertThat(readFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
+        assertThat(readFeatureLevel().value())
+                .isEqualTo(Math.max(
+                        FeatureLevel.MINIMUM.value(), previous.getFeatureLevel().value()));
 
         sources.restartNodes(firstNode, uri, "outdated");
         sources.checkOnlyNodeRefused(firstNode.get(0), "/outdated");
