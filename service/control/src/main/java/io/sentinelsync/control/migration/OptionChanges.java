@@ -40,9 +40,10 @@ final class OptionChanges {
         return !options.partialCheckpoints()
                 ? Optional.empty()
                 : rules.getPlan()
-                        .findOrderDependentSources()
+                        .streamOrderDependentSources()
+                        .findFirst()
                         .map(sources ->
-                                "The queries of %s (line %d) and %s (line %d) can give one row different versions. A client that gets them at different priorities gets no partial checkpoint between those. Remedy: select the same columns in both, or give one a table alias."
+                                "The queries of %s (line %d) and %s (line %d) can give one row different versions. A client that gets them at different priorities gets no partial checkpoint between those. Remedy: select the same columns in both, with _id AS id after any *, or give one a table alias."
                                         .formatted(
                                                 sources.get(0).ruleName(),
                                                 sources.get(0).line(),

@@ -1,11 +1,14 @@
 package io.sentinelsync.rules.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import io.sentinelsync.rules.bson.BsonTranscoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,30 +52,42 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
      * the version with the higher operation ID, so such rules need one sequencer for all buckets.
      */
     public Optional<List<BucketSource>> findOrderDependentSources() {
-        return streamOrderDependentSources().findFirst();
+        return streamSourcePairs(Plan::differInOutput).findFirst();
     }
 
-    /** Returns every pair that {@link #findOrderDependentSources} can return. */
+    /**
+     * Returns every pair that {@link #findOrderDependentSources} can return, and those in which two documents of one collection
+     * can have the same row ID, because {@code id} is not {@code _id}.
+     */
     public Stream<List<BucketSource>> streamOrderDependentSources() {
+        // The columns of the two queries are equal unless they differ in their output.
+        return streamSourcePairs((query, other) -> differInOutput(query, other)
+                || !requireNonNull(query.projection()).usesDocumentKeyAsId());
+    }
+
+    /** Returns the pairs of queries that fill one table through different buckets, and that {@code isSelected} accepts. */
+    private Stream<List<BucketSource>> streamSourcePairs(BiPredicate<RowQuery, RowQuery> isSelected) {
         return IntStream.range(0, sources.size())
                 .boxed()
-                .flatMap(index -> sources.subList(0, index + 1).stream()
-                        .filter(earlier -> dependsOnOrder(earlier, sources.get(index)))
-                        .map(earlier -> List.of(earlier, sources.get(index))));
+                .flatMap(index ->
+                        sources.subList(0, index + 1).stream().map(earlier -> List.of(earlier, sources.get(index))))
+                .filter(pair -> shareTable(pair.get(0), pair.get(1))
+                        && isSelected.test(pair.get(0).query(), pair.get(1).query()));
     }
 
-    private static boolean dependsOnOrder(BucketSource first, BucketSource second) {
+    private static boolean shareTable(BucketSource first, BucketSource second) {
         RowQuery query = first.query();
         RowQuery other = second.query();
         boolean isSameBucket = first.prefix().equals(second.prefix()) && query.keyCount() == 0;
-        Projection projection = query.projection();
-        Projection otherProjection = other.projection();
-        if (projection == null
-                || otherProjection == null
-                || isSameBucket
-                || !query.getTablePattern().overlapsPattern(other.getTablePattern())) {
-            return false;
-        }
+        return query.projection() != null
+                && other.projection() != null
+                && !isSameBucket
+                && query.getTablePattern().overlapsPattern(other.getTablePattern());
+    }
+
+    private static boolean differInOutput(RowQuery query, RowQuery other) {
+        Projection projection = requireNonNull(query.projection());
+        Projection otherProjection = requireNonNull(other.projection());
         boolean keepCollectionNames =
                 query.getTablePattern().equals(query.collections().getLocalPattern())
                         && other.getTablePattern().equals(other.collections().getLocalPattern())

@@ -22,4 +22,12 @@ public record Projection(@Nullable String table, List<OutputColumn> columns, Wil
 
     /** A select item for a column. If {@code isOptional}, it is a field that is skipped where it is missing. */
     public record Candidate(Expr value, boolean isOptional) {}
+
+    /** Returns whether the column {@code id} is always the document's {@code _id}. */
+    boolean usesDocumentKeyAsId() {
+        var documentKey = new Expr.Field(Expr.DOCUMENT_SOURCE, "_id");
+        return columns.stream()
+                .filter(column -> column.name().equals("id"))
+                .allMatch(column -> column.candidates().get(0).value().equals(documentKey));
+    }
 }

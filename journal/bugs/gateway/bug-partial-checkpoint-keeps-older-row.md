@@ -1,0 +1,18 @@
+# A partial checkpoint left an older version of a row on a client for good
+
+Found by an independent model tester.
+
+**Symptom.** The rules had `part_number AS id`, and two sites stocked the part. A client that showed the newer price subscribed to the other site at a higher priority, and kept that
+site's older price after the whole checkpoint. A new client with the same buckets showed the newer one.
+
+**Cause.** A partial checkpoint is withheld between priorities whose buckets can hold different versions of one row. `Plan` assumed that one collection and one list of columns give
+one version. That holds only if no two documents have the same `id`.
+
+**Fix.** A pair of queries, or a query with itself, also depends on order unless `id` is always `_id`. `_id AS id, *` does not qualify, because `*` then supplies any field `id`.
+The refusal of stream shards keeps the narrower test: it runs at every deployment, and would otherwise refuse a revocation in an existing rule set.
+
+**Test.** `BucketResolverTest`. Four of its six cases failed without the fix.
+
+**Cost.** A client that has such a table at two priorities gets no partial checkpoint between them.
+
+**What remains.** The keys `1` and `"1"` still give one ID.
