@@ -14,7 +14,7 @@ public record ScrubSchedule(Duration interval, long maxBytesPerSecond) {
     /** The most documents of one read. */
     static final int CHUNK_DOCUMENT_COUNT = 2000;
 
-    /** A late pass reads at this rate, or at twice its usual one. So it also ends in a collection that keeps growing. */
+    /** A late pass reads at this rate, or at twice its usual one. */
     private static final long CATCH_UP_DOCUMENTS_PER_SECOND = 4000;
 
     private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofSeconds(30);

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>I14: It requests a rescan only for a row that differs from a current read of the source, and that has no operation from before
  * that read until a checkpoint after it. Each pass compares every key with every stream, or counts the range as skipped.
+ * The exception is the keys that are appended to a collection while the pass reads it.
  */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -73,6 +74,10 @@ final class Scrubber {
     private @Nullable Long readFailureMillis;
     private NavigableSet<String> collections = new TreeSet<>();
     private ScrubReadSize readSize = new ScrubReadSize();
+
+    /** The highest key of the position's type when the pass reached that type in the current collection, if known. */
+    private @Nullable DocumentKey lastKey;
+
     private long listedAtMillis;
     private ScrubProgress progress = ScrubProgress.startFirstPass(0);
 
@@ -154,6 +159,7 @@ final class Scrubber {
         listedAtMillis = progress.startedAtMillis();
         nextReadMillis = 0;
         collections = new TreeSet<>();
+        lastKey = null;
         streamFailureMillis.clear();
         readFailureMillis = null;
     }
@@ -184,6 +190,7 @@ final class Scrubber {
         if (!collection.equals(progress.position().collection())) {
             progress = progress.advanceTo(Position.atStartOf(collection), 0, 0);
             readSize = new ScrubReadSize();
+            lastKey = null;
         }
         Chunk chunk;
         Stopwatch readTime = Stopwatch.createStarted();
@@ -191,7 +198,7 @@ final class Scrubber {
             chunk = source.readChunk(
                     SourceComparison.RANGE_READER_ID,
                     collection,
-                    new KeyRange(progress.position().decodeKey(), DocumentKey.AFTER_ALL),
+                    selectRange(collection),
                     new BsonDocument(),
                     readSize.getDocumentCount());
         } catch (SourceException e) {
@@ -213,6 +220,25 @@ final class Scrubber {
                 skippedCount);
         nextReadMillis = nowMillis
                 + schedule.computeMinPeriodMillis(progress, chunk.documents().size(), chunk.countBytes());
+    }
+
+    /**
+     * Returns the keys to read next. It omits those that were appended after the pass reached their collection, which the next pass
+     * compares: an application can append keys faster than any rate of reads. Keys of later types remain in the range.
+     */
+    private KeyRange selectRange(String collection) {
+        var range = new KeyRange(progress.position().decodeKey(), DocumentKey.AFTER_ALL);
+        if (range.start().equals(DocumentKey.BEFORE_ALL)) {
+            return range;
+        }
+        if (lastKey == null || !lastKey.getTypeRange().containsKey(range.start())) {
+            lastKey = source.findLastKey(collection, range).orElse(null);
+        } else if (range.start().compareTo(lastKey) > 0) {
+            return source.findLastKey(collection, range)
+                    .map(appendedKey -> new KeyRange(appendedKey.getSuccessor(), DocumentKey.AFTER_ALL))
+                    .orElse(range);
+        }
+        return range;
     }
 
     private void listCollections(List<StreamRecord> streams, long nowMillis) {

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -157,6 +158,10 @@ final class ScrubModel implements Scrubber.StreamAccess {
                 case "estimateDocumentCount" ->
                     (long) selectRange(documents, (String) arguments[0], KeyRange.ALL)
                             .size();
+                case "findLastKey" ->
+                    Optional.ofNullable(selectRange(documents, (String) arguments[0], (KeyRange) arguments[1])
+                                    .lastEntry())
+                            .map(entry -> IndexKeys.decodeDocumentKey(entry.getKey()));
                 case "readChunk" -> {
                     assertThat(shards.keySet()).map(ShardId::getStreamId).doesNotContain((StreamId) arguments[0]);
                     yield readChunk((String) arguments[1], (KeyRange) arguments[2], (int) arguments[4]);

@@ -256,6 +256,28 @@ class ScrubberTest {
         assertThat(nowMillis - startMillis).isLessThan(INTERVAL_MILLIS + HOUR_MILLIS);
     }
 
+    /** The queue gains more than one chunk in the time of each read, so no rate would reach its end. */
+    @Test
+    void passesQueueThatGrowsFasterThanAnyRate() throws InterruptedException {
+        startScrubber(new Random(0), 10);
+        model.maxChunkDocumentCount = 5;
+        model.writeDocument("jobs", 9, null, 0, false);
+        model.writeDocument("parts", 0, null, 0, false);
+        var nextId = new AtomicInteger(10);
+
+        runUntil(() -> {
+            assertThat(nextId.get()).as("keys of the queue").isLessThan(20_000);
+            IntStream.range(0, 6).forEach(unused -> {
+                model.writeDocument("jobs", nextId.get(), "user-0", 0, true);
+                model.writeDocument("jobs", Math.max(10, nextId.getAndIncrement() - 30), null, 0, true);
+            });
+            return readStatus().lastCompletedAt() != null;
+        });
+
+        assertThat(model.rescans).containsExactlyInAnyOrder("1/jobs", "2/jobs", "1/parts", "2/parts");
+        assertThat(events).isEmpty();
+    }
+
     @Test
     void readsFewerDocumentsIfSourceTimesOut() throws InterruptedException {
         startScrubber(new Random(0), 300);
