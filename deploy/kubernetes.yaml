@@ -62,7 +62,7 @@ spec:
         # it and the feature gate PodTopologyLabelsAdmission; it is beta from 1.35.
         # Otherwise the value is empty and every pod is in the zone "default"; check the zones in `status`.
         - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
-        # With this heap a node can use 13.5 GiB; see docs/sizing.md#memory.
+        # With this heap a node can use 13.6 GiB; see docs/sizing.md#memory.
         - {name: JAVA_OPTS, value: "-Xms6g -Xmx6g -XX:+AlwaysPreTouch"}
         resources: {requests: {cpu: "4", memory: 16Gi}, limits: {memory: 16Gi}}
         # /probes/startup waits for the other nodes, and a restart would not help a node that lacks them.

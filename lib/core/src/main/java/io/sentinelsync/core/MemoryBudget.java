@@ -64,10 +64,10 @@ public enum MemoryBudget {
 
     /**
      * Returns the memory that a node's process needs. The allocator keeps up to {@code cacheBytes} of freed memory, and
-     * requests can take a quarter more than the {@code socketBytes} of responses.
+     * requests, like responses with their reserve, can take a quarter more than {@code socketBytes}.
      */
     public static long computeProcessBytes(long heapBytes, long cacheBytes, long socketBytes) {
-        return heapBytes + 2 * cacheBytes + socketBytes * 9 / 4 + JVM_OVERHEAD_BYTES;
+        return heapBytes + 2 * cacheBytes + socketBytes * 5 / 2 + JVM_OVERHEAD_BYTES;
     }
 
     static long computeHeapUse(long heapBytes) {

@@ -26,6 +26,6 @@ class MemoryBudgetTest {
                         heapBytes,
                         MemoryBudget.ROCKSDB_CACHE.computeBytes(heapBytes),
                         MemoryBudget.SOCKETS.computeBytes(heapBytes)))
-                .isBetween(13_800L << 20, 13_850L << 20);
+                .isBetween(13_930L << 20, 13_980L << 20);
     }
 }

@@ -119,6 +119,11 @@ final class CheckpointProgress {
         lacksWriteCheckpoint = !isWriteCheckpoint(checkpointId);
     }
 
+    /** Returns whether the session has completed the last checkpoint that it announced. */
+    boolean isLive() {
+        return completedCheckpointId != 0 && !hasIncompleteCheckpoint;
+    }
+
     boolean wasInterrupted() {
         return wasInterrupted;
     }

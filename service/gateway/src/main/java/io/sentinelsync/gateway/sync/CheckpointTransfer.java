@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,8 @@ final class CheckpointTransfer {
 
     private List<SyncLine> unsentLines = new ArrayList<>(4);
     private int unsentBytes;
+    /** The size of all lines so far, sent or not. */
+    private long totalBytes;
     /** The size of the pages that were discarded for lack of memory, and must be read again; otherwise 0. */
     private int discardedBytes;
 
@@ -286,7 +289,8 @@ final class CheckpointTransfer {
         CheckpointProgress checkpoints = session.getCheckpoints();
         OriginMarkers markers = session.getMarkers();
         if (view.allowsPartialCheckpoints() && markers.showsOnlyRules(rulesId)) {
-            partials = new PartialCheckpoints(selection.getCursors(), bucketSummaries, resolver, readClock());
+            partials = new PartialCheckpoints(
+                    selection.getCursors(), bucketSummaries, resolver, checkpoints.isLive(), readClock());
         }
         boolean isRequired = checkpoints.isCheckpointRequired(getCheckpointId()) || markers.needsCheckpoint();
         CheckpointLine line =
@@ -315,8 +319,7 @@ final class CheckpointTransfer {
         while (!cursors.isEmpty()) {
             DataLine line = cursors.element().findUnsentLine();
             if (partials != null) {
-                partials.takeCompletedPriority(cursors.element())
-                        .ifPresent(priority -> addLine(new SyncLine.PartialComplete(getCheckpointId(), priority)));
+                addPartialCheckpoint(cursors.element(), line == null ? 0 : line.estimateSize());
                 // Urgent rows must not wait for a storage read, and the session can interrupt only between two steps.
                 if (unsentBytes >= PartialCheckpoints.MAX_LINE_BYTES || (line == null && unsentBytes > 0)) {
                     isBulk |= unsentBytes >= PartialCheckpoints.MAX_LINE_BYTES;
@@ -325,6 +328,7 @@ final class CheckpointTransfer {
                     return Result.SENDING;
                 }
             } else if (unsentBytes >= MAX_UNSENT_BYTES) {
+                isBulk = true;
                 flushLines();
                 return Result.SENDING;
             }
@@ -365,6 +369,14 @@ final class CheckpointTransfer {
         return Result.COMPLETED;
     }
 
+    /** Adds the partial checkpoint, if any, that precedes {@code nextBytes} of the data of {@code next}. Returns whether it has. */
+    private boolean addPartialCheckpoint(BucketCursor next, int nextBytes) {
+        OptionalInt priority =
+                partials == null ? OptionalInt.empty() : partials.takeCompletedPriority(next, totalBytes + nextBytes);
+        priority.ifPresent(value -> addLine(new SyncLine.PartialComplete(getCheckpointId(), value)));
+        return priority.isPresent();
+    }
+
     private void addPages(List<Page> pages, Deque<BucketCursor> cursors) {
         // Any number of sessions can have found room in the budget before their reads.
         int pageBytes = pages.stream()
@@ -376,6 +388,9 @@ final class CheckpointTransfer {
         }
         discardedBytes = 0;
         isBulk = true;
+        if (addPartialCheckpoint(cursors.element(), pageBytes)) {
+            flushLines();
+        }
         List<BucketCursor> unfinished = new ArrayList<>();
         for (Page page : pages) {
             BucketCursor cursor = cursors.remove();
@@ -436,7 +451,10 @@ final class CheckpointTransfer {
     }
 
     private boolean allowsLines(int byteCount) {
-        return session.getActor().getEnvironment().sendBudget().allowsLines(byteCount, session.isConfirmationDue());
+        return session.getActor()
+                .getEnvironment()
+                .sendBudget()
+                .allowsLines(byteCount, totalBytes, session.isConfirmationDue());
     }
 
     private void addData(DataLine line, BucketCursor cursor) {
@@ -452,6 +470,8 @@ final class CheckpointTransfer {
 
     private void addLine(SyncLine line) {
         unsentLines.add(line);
-        unsentBytes += line.estimateSize();
+        int lineBytes = line.estimateSize();
+        unsentBytes += lineBytes;
+        totalBytes += lineBytes;
     }
 }

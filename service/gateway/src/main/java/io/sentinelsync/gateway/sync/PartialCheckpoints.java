@@ -38,6 +38,9 @@ final class PartialCheckpoints {
     /** The operations that this transfer has sent, minus those that its announcement has added to the client's download. */
     private long netOperationCount;
 
+    /** Whether the checkpoint is live, and not yet known to have {@link #MAX_LINE_BYTES}. Such a checkpoint is applied whole. */
+    private boolean mayBeSmall;
+
     private int completedPriority;
 
     /** The priority of the last bucket of which operations were sent. */
@@ -48,7 +51,12 @@ final class PartialCheckpoints {
 
     /** Precedes the announcement of {@code summaries}, which has one element for each of {@code cursors}. */
     PartialCheckpoints(
-            List<BucketCursor> cursors, List<BucketSummary> summaries, BucketResolver resolver, long nowNanos) {
+            List<BucketCursor> cursors,
+            List<BucketSummary> summaries,
+            BucketResolver resolver,
+            boolean isLive,
+            long nowNanos) {
+        this.mayBeSmall = isLive;
         this.announcedAtNanos = nowNanos;
         this.cursors = cursors;
         for (int index = 0; index < cursors.size(); index++) {
@@ -86,10 +94,15 @@ final class PartialCheckpoints {
         }
     }
 
-    /** Returns the priority of the partial checkpoint that must precede the data of {@code next}, once for each priority. */
-    OptionalInt takeCompletedPriority(BucketCursor next) {
+    /**
+     * Returns the priority of the partial checkpoint that must precede the data of {@code next}, once for each priority.
+     *
+     * @param knownBytes the size of the checkpoint's lines so far, including any that are about to be sent
+     */
+    OptionalInt takeCompletedPriority(BucketCursor next, long knownBytes) {
+        mayBeSmall &= knownBytes < MAX_LINE_BYTES;
         Integer priority = boundaries.lower(next.getAnnouncedPriority());
-        if (priority == null || priority == completedPriority) {
+        if (mayBeSmall || priority == null || priority == completedPriority) {
             return OptionalInt.empty();
         }
         completedPriority = priority;
@@ -110,7 +123,8 @@ final class PartialCheckpoints {
      */
     boolean hasMadeProgress(BucketCursor next, boolean followsInterruption, long nowNanos) {
         long urgentNanos = followsInterruption ? progressStartNanos - announcedAtNanos : 0;
-        return progressPriority == next.getAnnouncedPriority()
+        return !mayBeSmall
+                && progressPriority == next.getAnnouncedPriority()
                 && nowNanos - progressStartNanos >= Math.max(MIN_PROGRESS_NANOS, urgentNanos);
     }
 

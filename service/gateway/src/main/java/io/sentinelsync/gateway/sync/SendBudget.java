@@ -3,12 +3,18 @@ package io.sentinelsync.gateway.sync;
 import com.google.common.primitives.Longs;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts the response bytes of a process that sockets have not accepted yet. Thread-safe. */
+/**
+ * Counts the response bytes of a process that sockets have not accepted yet. Thread-safe.
+ *
+ * <p>Invariant: no checkpoint's lines start once {@code maxBytes} and a reserve of a quarter of it are used, whatever the number of
+ * connections. Each rule set actor can exceed that by one write. Downloads that a confirmation awaits get only half of the
+ * reserve, because after an outage every client has one, and small confirmations must still pass.
+ */
 public final class SendBudget {
     private static final int MIN_PAGE_BYTES = 16 * 1024;
     private static final int MAX_PAGE_BYTES = 384 * 1024;
 
-    /** Lines up to this size need no room in the budget once they have been read. */
+    /** Lines up to this size can use the reserve, so that a small page is not read again. */
     private static final int MAX_SMALL_BYTES = 64 * 1024;
 
     private static final int MIN_LARGE_BYTES = 1 << 20;
@@ -39,9 +45,24 @@ public final class SendBudget {
         return 2 * largeBytes.get() >= maxBytes;
     }
 
-    boolean allowsLines(int byteCount, boolean isConfirmation) {
-        return (byteCount <= MAX_SMALL_BYTES || isConfirmation || !isExhausted())
-                && !(isLarge(byteCount) && isLargeShareExhausted());
+    /** Returns whether a session may start or continue a checkpoint. */
+    boolean allowsTransfer(boolean isConfirmation) {
+        return isBelowLimit(isConfirmation ? maxBytes / 4 : 0);
+    }
+
+    /** Returns whether a checkpoint that already has {@code earlierBytes} may get {@code byteCount} more. */
+    boolean allowsLines(int byteCount, long earlierBytes, boolean isConfirmation) {
+        if (isLarge(byteCount) && isLargeShareExhausted()) {
+            return false;
+        }
+        if (isConfirmation && earlierBytes + byteCount <= MAX_SMALL_BYTES) {
+            return allowsTransfer(true);
+        }
+        return isBelowLimit(isConfirmation || byteCount <= MAX_SMALL_BYTES ? maxBytes / 8 : 0);
+    }
+
+    private boolean isBelowLimit(long reserveBytes) {
+        return usedBytes.get() - reserveBytes < maxBytes;
     }
 
     public long getUsedBytes() {
@@ -50,7 +71,7 @@ public final class SendBudget {
 
     /** Returns whether only confirmations may be sent. */
     public boolean isExhausted() {
-        return usedBytes.get() >= maxBytes;
+        return !allowsTransfer(false);
     }
 
     /** Returns the size of the next storage read. It shrinks with the free budget, so that more slow readers fit. */

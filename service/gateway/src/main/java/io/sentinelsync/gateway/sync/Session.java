@@ -386,7 +386,7 @@ public final class Session {
             if (isConfirmationDue()) {
                 output.expediteLines();
             }
-        } else if (!isConfirmationDue() && actor.getEnvironment().sendBudget().isExhausted()) {
+        } else if (!actor.getEnvironment().sendBudget().allowsTransfer(isConfirmationDue())) {
             state = SessionState.WAITING_FOR_MEMORY;
             actor.getScheduler().scheduleRetry(this);
         } else if (!isWorkCharged() && !actor.getWorkLimiter().allowsWork(userKey)) {

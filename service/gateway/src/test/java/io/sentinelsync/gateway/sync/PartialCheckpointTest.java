@@ -69,6 +69,34 @@ class PartialCheckpointTest {
         assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount);
     }
 
+    /** The gateway's memory has no operation of a bucket that the checkpoint grants. */
+    @Test
+    void sendsSmallCheckpointWholeIfItNeedsStorageRead() {
+        simulation.source.writeDocument("shifts", "night", "crew", "text");
+        connectClient();
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+
+        simulation.source.writeDocument("jobs", "urgent", "ana", "repair");
+        simulation.source.writeDocument("memberships", "granted", "ana", "crew");
+        simulation.publishCheckpoint();
+
+        assertThat(syncClient.client.getRows()).containsKeys("jobs/urgent", "shifts/night");
+        assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount);
+    }
+
+    @Test
+    void sendsUrgentRowOfLiveCheckpointBeforeLargeRowFromStorage() {
+        simulation.source.writeDocument("shifts", "night", "crew", "x".repeat(PartialCheckpoints.MAX_LINE_BYTES));
+        connectClient();
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+
+        simulation.source.writeDocument("jobs", "urgent", "ana", "repair");
+        simulation.source.writeDocument("memberships", "granted", "ana", "crew");
+        simulation.publishCheckpoint();
+
+        assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount + 1);
+    }
+
     @Test
     void completesWholeCheckpointUnderSteadyUrgentWrites() {
         writeNotices(2 * NOTICE_COUNT);

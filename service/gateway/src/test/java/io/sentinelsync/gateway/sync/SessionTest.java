@@ -296,14 +296,14 @@ class SessionTest {
     void sendsOnlyConfirmationsWhileSendBudgetIsExhausted() {
         SimulatedClient ana = simulation.connectClient("ana");
         SimulatedClient ben = simulation.connectClient("ben");
-        simulation.sendBudget.addBytes(1 << 30);
+        simulation.sendBudget.addBytes(1 << 20);
         source.writeDocument("notices", "1", "", "text");
         simulation.requestCheckpoint("ana");
         simulation.publishCheckpoint();
         assertThat(ana.client.getRows()).hasSize(1);
         assertThat(ben.client.getRows()).isEmpty();
 
-        simulation.sendBudget.addBytes(-(1 << 30));
+        simulation.sendBudget.addBytes(-(1 << 20));
         simulation.deliverMessages();
 
         assertThat(ben.client.getRows()).hasSize(1);

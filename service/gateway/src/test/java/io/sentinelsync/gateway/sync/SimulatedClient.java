@@ -33,6 +33,7 @@ final class SimulatedClient {
     final ModelSyncClient client = new ModelSyncClient();
     final String userId;
     final List<List<SyncLine>> receivedWrites = new ArrayList<>();
+    final List<SessionOutput.Priority> receivedPriorities = new ArrayList<>();
     String noteClaim = "";
 
     /** A failure that disconnects the client instead of failing the test. */
@@ -147,6 +148,7 @@ final class SimulatedClient {
         @Override
         public void sendLines(List<SyncLine> lines, Priority priority) {
             receivedWrites.add(lines);
+            receivedPriorities.add(priority);
             unreadLines.addAll(lines);
             scheduleRead();
         }

@@ -159,7 +159,8 @@ final class SettingsReader {
                 // gateway.limits.max_request_bytes: A larger request gets 413, or its WebSocket closes.
                 section.getOrDefault("max_request_bytes", defaults.maxRequestBytes()),
                 // gateway.limits.max_buffered_bytes (a sixth of the heap's size, at most 512 MiB): Responses that
-                // sockets have not accepted yet. Beyond it, only confirmations are sent, and clients whose sockets
+                // sockets have not accepted yet. Beyond it, only confirmations are sent, up to a further quarter, and
+                // clients whose sockets
                 // have sent nothing for 2 s are disconnected. Rows of 1 MiB or more share half of it; beyond that they
                 // wait, also for a confirmation. A client that holds such a row is then disconnected after 15 s
                 // without progress, plus up to 105 s in which it can read at 16 KiB/s what its socket or proxy has
