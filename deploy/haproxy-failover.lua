@@ -8,6 +8,12 @@ local PROBE_SOCKET = "unix@" .. os.getenv("PROBE_SOCKET")
 
 local PROBE_INTERVAL_MS = 250
 local PROBE_TIMEOUT_MS = 2000
+local PROBES_PER_NODE = PROBE_TIMEOUT_MS // PROBE_INTERVAL_MS
+
+-- HAProxy counts two file descriptors for a connection. A probe has three: both ends of PROBE_SOCKET, and one to its node.
+local PROBE_CONNECTIONS_PER_NODE = PROBES_PER_NODE * 3 // 2
+-- Streams can take this share of the clients' connections. At the peak, the rest holds a minute of checkpoint requests.
+local STREAM_SHARE = 0.9
 
 -- Silence is counted in polls, so that a pause of HAProxy itself does not count.
 local POLL_INTERVAL_MS = 50
@@ -35,23 +41,32 @@ local WARM_UP_RATE = 0.05
 
 local nodes = {}
 local ready_node_count = 0
+local max_connections
 
 local function get_time_ms()
   local now = core.now()
   return now.sec * 1000 + now.usec // 1000
 end
 
+-- The values 1 to 4 of bc_err are limits of sockets and buffers, and 7 to 10 those of local ports.
+local function has_local_error(response)
+  local code = tonumber(response:match("\r\nx%-connection%-error: (%d+)") or 0)
+  return (code >= 1 and code <= 4) or (code >= 7 and code <= 10)
+end
+
 local function probe_node(node)
   local socket = core.tcp()
   socket:settimeout(PROBE_TIMEOUT_MS / 1000)
   local request = "GET /probes/readiness?readyNodes=%d HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n"
-  local response = socket:connect(PROBE_SOCKET)
-    and socket:send(request:format(ready_node_count, node.name))
-    and socket:receive("*a")
+  local is_connected = socket:connect(PROBE_SOCKET)
+  local response = is_connected and socket:send(request:format(ready_node_count, node.name)) and socket:receive("*a")
   socket:close()
   local status = (response or ""):match("^HTTP/1.1 (%d+)")
   if status and response:find("\r\nx-sync-node:", 1, true) then
     node.is_ready, node.is_refused, node.silent_polls = status == "200", false, 0
+  elseif not is_connected or has_local_error(response or "") then
+    -- The probe never left HAProxy, so the node's silence is no evidence against it. A failed node stays failed.
+    node.silent_polls = node.has_failed and node.silent_polls or 0
   elseif status == "503" then
     -- HAProxy generated this response, because the connection or its TLS handshake was refused.
     node.is_refused = true
@@ -141,6 +156,14 @@ local function update_weights()
   end
 end
 
+-- Clients cannot take a probe's connection, and streams cannot take a checkpoint request's. Only a request can set a
+-- variable, so each probe does.
+core.register_action("set_limits", { "http-req" }, function(txn)
+  max_connections = max_connections or core.get_info().Maxconn - PROBE_CONNECTIONS_PER_NODE * #nodes
+  txn:set_var("proc.max_connections", max_connections)
+  txn:set_var("proc.max_streams", math.floor(STREAM_SHARE * max_connections))
+end)
+
 core.register_init(function()
   for name in pairs(core.backends.streams.servers) do
     table.insert(
@@ -149,7 +172,7 @@ core.register_init(function()
     )
   end
   for _, node in ipairs(nodes) do
-    for _ = 1, PROBE_TIMEOUT_MS // PROBE_INTERVAL_MS do
+    for _ = 1, PROBES_PER_NODE do
       core.register_task(function()
         run_probes(node)
       end)
