@@ -119,9 +119,7 @@ final class ElectionTimer {
      * campaigns if no other member wins, because it may have the only complete log, or all members may decline.
      */
     boolean isDeclining() {
-        return !isElectionOverdue()
-                && !(member.getHost().acceptsLeadership().get()
-                        && member.getGroup().getStateMachine().canLead());
+        return !isElectionOverdue() && !member.acceptsLeadership();
     }
 
     /** Returns whether several elections could have ended since the last message of a leader. */

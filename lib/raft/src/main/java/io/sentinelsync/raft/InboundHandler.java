@@ -291,12 +291,11 @@ final class InboundHandler {
     }
 
     private boolean canLead() {
-        return member.getHost().acceptsLeadership().get()
+        return member.acceptsLeadership()
                 && !member.getHost().stateProvider().isSlow()
                 && division.getRaftLog().getLastCommittedIndex()
                                 - member.getAdapter().getAppliedIndex()
-                        < MAX_APPLY_LAG_TO_LEAD
-                && member.getGroup().getStateMachine().canLead();
+                        < MAX_APPLY_LAG_TO_LEAD;
     }
 
     private boolean contradictsCommit(long term, long index, long commitIndex) {

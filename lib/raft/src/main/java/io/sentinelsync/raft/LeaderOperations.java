@@ -242,7 +242,7 @@ final class LeaderOperations {
                 .max(Comparator.comparing((PipelinedAppender appender) ->
                                 appender.getHealth().isStable())
                         .thenComparing(PipelinedAppender::getMatchIndex))
-                .map(appender -> delaysConfiguration(appender) || hasUnappliedFirstEntry()
+                .map(appender -> needsElection(appender)
                         ? stepDown(HAND_OVER_CAMPAIGN_DELAY)
                         : transferLeadership(appender.getMember().id()))
                 .orElseGet(() -> completedFuture(null));
@@ -293,6 +293,11 @@ final class LeaderOperations {
                 && member.getAppenders().stream()
                         .noneMatch(appender -> appender.getMember().id().equals(voter.id())
                                 && appender.getHealth().declinesLeadership());
+    }
+
+    /** Returns whether a transfer to {@code follower} cannot succeed. A stalled loop may never send it the last entries. */
+    private boolean needsElection(PipelinedAppender follower) {
+        return member.getHost().rpc().hasStalledLoop() || delaysConfiguration(follower) || hasUnappliedFirstEntry();
     }
 
     /**

@@ -76,8 +76,13 @@ final class LogMaintenance {
         boolean isSlow = member.getHost().stateProvider().isSlow();
         watchdog.setHasFasterSuccessor(
                 isSlow && member.getAppenders().stream().anyMatch(PipelinedAppender::canTakeOver));
+        // A node with a stalled loop answers heartbeats, but no other calls.
+        boolean isStalled = member.getHost().rpc().hasStalledLoop();
         switch (watchdog.recordSample(
-                2 * responsiveCount > voterCount, reachable || voterCount == 1, flushIndex, followerIndex)) {
+                2 * responsiveCount > voterCount,
+                (reachable && !isStalled) || voterCount == 1,
+                flushIndex,
+                followerIndex)) {
             case NONE -> {}
             case STEP_DOWN -> {
                 LOG.warn(
@@ -89,13 +94,19 @@ final class LogMaintenance {
                 Futures.ignoreResult(member.getLeaderOperations().stepDown(Duration.ofSeconds(1)));
             }
             case HAND_OVER -> {
-                LOG.warn("The leader of {} hands over: {}", member.getGroup(), describeFault(isSlow, reachable));
+                LOG.warn(
+                        "The leader of {} hands over: {}",
+                        member.getGroup(),
+                        describeFault(isStalled, isSlow, reachable));
                 Futures.ignoreResult(member.getLeaderOperations().handOverLeadership());
             }
         }
     }
 
-    private static String describeFault(boolean isSlow, boolean isReachable) {
+    private static String describeFault(boolean isStalled, boolean isSlow, boolean isReachable) {
+        if (isStalled) {
+            return "an I/O thread of its node is stalled";
+        }
         if (!isReachable) {
             return "no follower's node can call it";
         }

@@ -188,19 +188,19 @@ final class RaftProtocol {
 
     /** Heartbeats, small entries and large entries use separate connections, so that none waits behind the next. */
     static final RpcMethod<AppendRequest, AppendReply> HEARTBEAT =
-            createAppendMethod("raft.heartbeat", TrafficClass.CONTROL);
+            createAppendMethod("raft.heartbeat", TrafficClass.LIVENESS);
 
     static final RpcMethod<AppendRequest, AppendReply> APPEND = createAppendMethod("raft.append", TrafficClass.RAFT);
     static final RpcMethod<AppendRequest, AppendReply> APPEND_BULK =
             createAppendMethod("raft.appendBulk", TrafficClass.BULK);
     static final RpcMethod<VoteRequest, VoteReply> VOTE = new RpcMethod<>(
             "raft.vote",
-            TrafficClass.CONTROL,
+            TrafficClass.LIVENESS,
             new Codec<>(VoteRequest::writeTo, VoteRequest::readFrom),
             new Codec<>(VoteReply::writeTo, VoteReply::readFrom));
     static final RpcMethod<ElectionRequest, StartLeaderElectionReplyProto> START_ELECTION = new RpcMethod<>(
             "raft.startElection",
-            TrafficClass.CONTROL,
+            TrafficClass.LIVENESS,
             new Codec<>(ElectionRequest::writeTo, ElectionRequest::readFrom),
             new Codec<>(RaftProtocol::writeProto, reader -> readProto(StartLeaderElectionReplyProto.parser(), reader)));
     static final RpcMethod<ProbeRequest, ProbeReply> PROBE = new RpcMethod<>(

@@ -233,7 +233,7 @@ final class RatisHost implements RaftHost {
         if (!appenders.isEmpty()) {
             try {
                 // One task sends the heartbeats of all groups, so that those to one peer share one write.
-                context.rpc().getControlLoop().execute(() -> appenders.forEach(PipelinedAppender::onTick));
+                context.rpc().getLivenessLoop().execute(() -> appenders.forEach(PipelinedAppender::onTick));
             } catch (RejectedExecutionException e) {
                 // This node is stopping, and sends no more messages.
             }

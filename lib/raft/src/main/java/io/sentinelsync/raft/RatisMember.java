@@ -222,6 +222,13 @@ final class RatisMember {
         return electedWithShortLog;
     }
 
+    /** Returns whether this node and its state machine would be a useful leader. Does not block. */
+    boolean acceptsLeadership() {
+        return getHost().acceptsLeadership().get()
+                && !getHost().rpc().hasStalledLoop()
+                && group.getStateMachine().canLead();
+    }
+
     boolean mayCampaign() {
         return isRunning() && isCaughtUp() && System.nanoTime() - campaignAllowedNanos >= 0;
     }

@@ -3,11 +3,13 @@ package io.sentinelsync.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,47 @@ class HandOverTest {
     }
 
     @Test
+    void leaderWithStalledDataLoopsLosesLeadership() throws IOException {
+        var loopPermit = new CompletableFuture<Boolean>();
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            TestGroup.Node stalled = group.getNode(group.awaitLeader());
+            try {
+                stalled.rpc().getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
+                Futures.ignoreResult(stalled.log().append(TestGroup.createEntry(-1, 16)));
+
+                await().atMost(TestGroup.TIMEOUT).until(() -> !isRatisLeader(stalled));
+                group.commitEntries(1, 16);
+            } finally {
+                loopPermit.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void heartbeatsReachFollowersWhileDataLoopsOfAllNodesAreStalled() throws IOException {
+        var loopPermit = new CompletableFuture<Boolean>();
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            // Connections are accepted on the data loops, so every node leads once, which opens all of them.
+            for (Member member : group.getMembers(0, 1, 2)) {
+                group.callLeader(log -> log.transferLeadership(member.id()));
+                await().atMost(TestGroup.TIMEOUT).until(() -> confirmsAllFollowers(group));
+            }
+            try {
+                for (int index = 0; index < 3; index++) {
+                    group.getNode(index).rpc().getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
+                }
+
+                await().atMost(TestGroup.TIMEOUT)
+                        .until(() -> group.getNode(0).rpc().hasStalledLoop() && confirmsAllFollowers(group));
+            } finally {
+                loopPermit.complete(true);
+            }
+        }
+    }
+
+    @Test
     void slowNodesElectLeader() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();
@@ -117,6 +160,17 @@ class HandOverTest {
 
             group.awaitConvergence();
         }
+    }
+
+    private static boolean confirmsAllFollowers(TestGroup group) {
+        return IntStream.range(0, 3)
+                        .mapToObj(index -> (RatisLog) group.getNode(index).log())
+                        .flatMap(RatisLog::listAppenders)
+                        .filter(appender -> appender.confirmTerm()
+                                .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                                .join())
+                        .count()
+                == 2;
     }
 
     private static ElectionTimer getElectionTimer(TestGroup.Node node) {

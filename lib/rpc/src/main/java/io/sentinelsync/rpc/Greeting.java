@@ -11,14 +11,23 @@ import io.sentinelsync.core.BinaryWriter;
  * @param featureLevel the highest feature level that the sender supports
  * @param processId a random number that changes when the sender restarts
  * @param socketAddress the sender's end of this connection, as the sender sees it
+ * @param isLiveness the sender has opened this connection for {@link TrafficClass#LIVENESS}. Releases before 0.7 neither send
+ *     nor read this field
  */
-record Greeting(int featureLevel, long processId, Address advertisedAddress, int listenPort, Address socketAddress) {
+record Greeting(
+        int featureLevel,
+        long processId,
+        Address advertisedAddress,
+        int listenPort,
+        Address socketAddress,
+        boolean isLiveness) {
     void writeTo(BinaryWriter writer) {
         writer.writeInt(featureLevel)
                 .writeLong(processId)
                 .writeString(advertisedAddress.toString())
                 .writeInt(listenPort)
-                .writeString(socketAddress.toString());
+                .writeString(socketAddress.toString())
+                .writeBoolean(isLiveness);
     }
 
     static Greeting readFrom(BinaryReader reader) {
@@ -27,6 +36,7 @@ record Greeting(int featureLevel, long processId, Address advertisedAddress, int
                 reader.readLong(),
                 Address.parse(reader.readString()),
                 reader.readInt(),
-                Address.parse(reader.readString()));
+                Address.parse(reader.readString()),
+                reader.hasRemaining() && reader.readBoolean());
     }
 }

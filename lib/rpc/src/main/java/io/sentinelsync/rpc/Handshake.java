@@ -37,13 +37,14 @@ final class Handshake {
         requiredFeatureLevel = level;
     }
 
-    Greeting createGreeting(Channel channel) {
+    Greeting createGreeting(Channel channel, boolean isLiveness) {
         return new Greeting(
                 Rpc.SUPPORTED_FEATURE_LEVEL,
                 processId,
                 advertisedAddress,
                 listenPort,
-                toAddress(channel.localAddress()));
+                toAddress(channel.localAddress()),
+                isLiveness);
     }
 
     /** Returns the highest level of a peer. {@code greeting} is null if it sent none, as release 0.1 does. */

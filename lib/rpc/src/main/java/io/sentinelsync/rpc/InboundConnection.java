@@ -3,6 +3,7 @@ package io.sentinelsync.rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.CoreError;
@@ -10,6 +11,8 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ final class InboundConnection extends FrameHandler {
             RateLimitedLogger logger,
             FrameEncoder encoder,
             SendQueue.Budget sendBudget,
+            EventLoop livenessLoop,
             BiConsumer<Channel, @Nullable Greeting> onFirstFrame) {}
 
     private final Server server;
@@ -42,6 +46,9 @@ final class InboundConnection extends FrameHandler {
 
     /** Belongs to no peer until the greeting, which a release of feature level 1 does not send. */
     private PeerActivity activity = new PeerActivity();
+
+    /** The requests that follow the greeting while the channel moves to the liveness loop; null at other times. */
+    private @Nullable List<Runnable> deferredRequests;
 
     InboundConnection(Server server) {
         this.server = server;
@@ -54,13 +61,20 @@ final class InboundConnection extends FrameHandler {
             peerGreeting = greeting;
             activity = server.activityLookup().apply(greeting.advertisedAddress());
             reportFirstFrame(channel);
-            Futures.ignoreResult(
-                    channel.writeAndFlush(encodeGreeting(server.handshake().createGreeting(channel))));
+            if (greeting.isLiveness()) {
+                moveToLivenessLoop(channel);
+            } else {
+                sendGreeting(channel);
+            }
         }
     }
 
     @Override
     void handleFrame(Channel channel, int type, long callId, BinaryReader body) {
+        if (deferredRequests != null) {
+            deferredRequests.add(() -> handleFrame(channel, type, callId, body));
+            return;
+        }
         if (!hasReceivedFrame) {
             reportFirstFrame(channel);
         }
@@ -89,6 +103,24 @@ final class InboundConnection extends FrameHandler {
                     .atWarn()
                     .log("Closed the cluster connection from {}: {}", channel.remoteAddress(), cause.toString());
         }
+    }
+
+    /** Nothing is written before the move has ended, because a write that is queued on the previous loop would run there. */
+    private void moveToLivenessLoop(Channel channel) {
+        List<Runnable> requests = new ArrayList<>();
+        deferredRequests = requests;
+        channel.pipeline().remove(KeepaliveHandler.class);
+        Transports.moveChannel(channel, server.livenessLoop(), () -> {
+            deferredRequests = null;
+            channel.pipeline().addFirst(new KeepaliveHandler());
+            sendGreeting(channel);
+            requests.forEach(Runnable::run);
+        });
+    }
+
+    private void sendGreeting(Channel channel) {
+        Futures.ignoreResult(
+                channel.writeAndFlush(encodeGreeting(server.handshake().createGreeting(channel, false))));
     }
 
     private void reportFirstFrame(Channel channel) {

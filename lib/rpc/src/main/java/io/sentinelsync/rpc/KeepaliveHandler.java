@@ -1,5 +1,7 @@
 package io.sentinelsync.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -9,25 +11,31 @@ import io.sentinelsync.core.PeriodicTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends keepalives on an idle connection, and fails one that a partition left silent, because TCP's retransmission backoff
  * outlasts the partition. Unlike with Netty's IdleStateHandler, all connections of an event loop share one wake-up.
  */
 final class KeepaliveHandler extends ChannelDuplexHandler {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration READ_TIMEOUT = FailureTimeouts.scaleMillis(5000);
     private static final long CHECKS_PER_TIMEOUT = READ_TIMEOUT.dividedBy(CHECK_INTERVAL);
     private static final long CHECKS_PER_KEEPALIVE = Duration.ofSeconds(2).dividedBy(CHECK_INTERVAL);
 
+    private @Nullable Future<?> timer;
     private int checksSinceRead;
     private int checksSinceWrite;
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        Future<?> timer =
-                PeriodicTasks.scheduleAligned(context.executor(), () -> checkActivity(context), CHECK_INTERVAL);
-        context.channel().closeFuture().addListener(closed -> timer.cancel(false));
+        timer = PeriodicTasks.scheduleAligned(context.executor(), () -> checkActivity(context), CHECK_INTERVAL);
+    }
+
+    /** Netty also removes the handlers of a closed channel. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        requireNonNull(timer).cancel(false);
     }
 
     @Override

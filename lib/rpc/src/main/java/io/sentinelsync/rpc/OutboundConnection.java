@@ -152,10 +152,10 @@ final class OutboundConnection extends FrameHandler {
         pendingCalls.clear();
     }
 
-    void startSending(Channel connected) {
+    void startSending(Channel connected, boolean isLiveness) {
         channel = connected;
         attachTo(connected);
-        Futures.ignoreResult(connected.write(encodeGreeting(handshake.createGreeting(connected))));
+        Futures.ignoreResult(connected.write(encodeGreeting(handshake.createGreeting(connected, isLiveness))));
         queuedFrames.forEach(frame -> sendQueue.writeFrame(connected, frame));
         queuedFrames.clear();
         connected.flush();

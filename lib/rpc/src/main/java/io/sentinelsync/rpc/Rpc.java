@@ -15,6 +15,7 @@ import io.sentinelsync.core.ServiceException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -57,6 +58,8 @@ public final class Rpc implements AutoCloseable {
     private final Handshake handshake;
     private final EventLoopGroup eventLoops;
     private final EventLoop controlLoop;
+    private final EventLoop livenessLoop;
+    private final LoopStallDetector stallDetector;
     private final @Nullable SslContext clientTls;
     private final Dialer dialer;
     private final Address address;
@@ -73,6 +76,8 @@ public final class Rpc implements AutoCloseable {
         clientTls = tls == null ? null : tls.createClientContext();
         eventLoops = Transports.createEventLoops("io", settings.threadCount());
         controlLoop = eventLoops.next();
+        livenessLoop = Transports.createEventLoops("liveness", 1).next();
+        stallDetector = new LoopStallDetector(eventLoops, livenessLoop);
         handshake = new Handshake(settings);
         var inbound = new InboundConnection.Server(
                 registry,
@@ -81,6 +86,7 @@ public final class Rpc implements AutoCloseable {
                 new RateLimitedLogger(InboundConnection.class),
                 encoder,
                 sendBudget,
+                livenessLoop,
                 (channel, greeting) -> {
                     acceptLimiter.markAuthenticated(channel);
                     if (greeting != null) {
@@ -110,6 +116,7 @@ public final class Rpc implements AutoCloseable {
         return address;
     }
 
+    /** Returns the data loops, which are all loops except the liveness loop. */
     public EventLoopGroup getEventLoops() {
         return eventLoops;
     }
@@ -120,6 +127,16 @@ public final class Rpc implements AutoCloseable {
      */
     public EventLoop getControlLoop() {
         return controlLoop;
+    }
+
+    /** Returns the event loop of {@link TrafficClass#LIVENESS}. Only the timers of failure detectors belong on it. */
+    public EventLoop getLivenessLoop() {
+        return livenessLoop;
+    }
+
+    /** Returns whether a data loop has run no timer for about 2 s, so that this node's heartbeats misrepresent its health. */
+    public boolean hasStalledLoop() {
+        return stallDetector.isStalled();
     }
 
     /** Counts the messages that this node sends from now on in {@code meterRegistry}. */
@@ -215,7 +232,10 @@ public final class Rpc implements AutoCloseable {
     @Override
     public void close() {
         dialer.close();
-        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+        List.of(
+                        livenessLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS),
+                        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+                .forEach(termination -> termination.awaitUninterruptibly(5, TimeUnit.SECONDS));
     }
 
     static ServiceException createTimeoutError(Address peer, RpcMethod<?, ?> method, Duration timeout) {
@@ -234,7 +254,11 @@ public final class Rpc implements AutoCloseable {
     }
 
     private EventLoop selectLoop(TrafficClass trafficClass) {
-        return trafficClass == TrafficClass.CONTROL ? controlLoop : eventLoops.next();
+        return switch (trafficClass) {
+            case LIVENESS -> livenessLoop;
+            case CONTROL -> controlLoop;
+            case CLIENT_READ, RAFT, FEED, BULK -> eventLoops.next();
+        };
     }
 
     private <Q, R> void callLocally(
@@ -282,7 +306,7 @@ public final class Rpc implements AutoCloseable {
                         if (clientTls != null) {
                             channel.pipeline().addLast(clientTls.newHandler(channel.alloc(), peer.host(), peer.port()));
                         }
-                        connection.startSending(channel);
+                        connection.startSending(channel, route.trafficClass() == TrafficClass.LIVENESS);
                     }),
                     (connected, failure) -> {
                         if (failure != null) {

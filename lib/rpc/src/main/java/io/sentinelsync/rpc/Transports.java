@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -73,6 +74,24 @@ public final class Transports {
 
     public static Class<? extends SocketChannel> getChannelClass() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /**
+     * Moves {@code channel} to {@code target} and runs {@code continuation} there, unless the channel closes during the move.
+     * Must be called on the channel's current loop, while it has no timer and no other callback there: those would still run
+     * on that thread.
+     */
+    public static void moveChannel(Channel channel, EventLoop target, Runnable continuation) {
+        channel.deregister().addListener(deregistration -> {
+            if (channel.isOpen()) {
+                // Netty closes a channel whose registration fails.
+                target.register(channel).addListener(registration -> {
+                    if (registration.isSuccess()) {
+                        continuation.run();
+                    }
+                });
+            }
+        });
     }
 
     /** Listens on {@code address} and passes each accepted channel to {@code initializer}. */

@@ -184,6 +184,33 @@ class RpcTest {
     }
 
     @Test
+    void servesLivenessCallsWhileDataLoopsOfBothNodesAreBlocked() {
+        var heartbeat = new RpcMethod<>("test.heartbeat", TrafficClass.LIVENESS, Codec.BYTES, Codec.BYTES);
+        List<String> received = new CopyOnWriteArrayList<>();
+        server.register(heartbeat, request -> {
+            received.add(request.toUtf8() + ":" + server.getLivenessLoop().inEventLoop());
+            return CompletableFuture.completedFuture(request);
+        });
+        client.send(server.getAddress(), heartbeat, Bytes.fromUtf8("a"));
+        client.call(server.getAddress(), heartbeat, Bytes.fromUtf8("b"), TIMEOUT)
+                .join();
+        var loopPermit = new CompletableFuture<Boolean>();
+
+        try {
+            server.getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
+            client.getEventLoops().forEach(loop -> loop.execute(loopPermit::join));
+            await().atMost(TIMEOUT).until(server::hasStalledLoop);
+
+            assertThat(client.call(server.getAddress(), heartbeat, Bytes.fromUtf8("c"), TIMEOUT))
+                    .succeedsWithin(TIMEOUT);
+        } finally {
+            loopPermit.complete(true);
+        }
+        assertThat(received).containsExactly("a:true", "b:true", "c:true");
+        await().atMost(TIMEOUT).until(() -> !server.hasStalledLoop());
+    }
+
+    @Test
     void returnsBudgetOfFramesForUnreachablePeer() {
         var meters = new SimpleMeterRegistry();
         client.exportMeters(meters);

@@ -64,8 +64,10 @@ class RpcVersionTest extends RpcFixture {
         var peer = new Address("old-node", 7000);
         var channel = new EmbeddedChannel();
 
-        handshake.checkFeatureLevel(channel, new Greeting(Rpc.MINIMUM_FEATURE_LEVEL, 1, peer, peer.port(), peer));
-        assertThatThrownBy(() -> handshake.checkFeatureLevel(channel, new Greeting(4, 1, peer, peer.port(), peer)))
+        handshake.checkFeatureLevel(
+                channel, new Greeting(Rpc.MINIMUM_FEATURE_LEVEL, 1, peer, peer.port(), peer, false));
+        assertThatThrownBy(
+                        () -> handshake.checkFeatureLevel(channel, new Greeting(4, 1, peer, peer.port(), peer, false)))
                 .hasMessageContainingAll("old-node:7000 runs release 0.4", "requires featureLevel=5")
                 .matches(failure -> ServiceException.hasCode(failure, RpcError.FEATURE_LEVEL_UNSUPPORTED));
         assertThatThrownBy(() -> handshake.checkFeatureLevel(channel, null)).hasMessageContaining("runs release 0.1");

@@ -6,8 +6,8 @@ import java.util.Optional;
 /** A failure detector. It guides routing and placement; no safety decision depends on it. */
 public interface Liveness {
     /**
-     * Returns false if {@code nodeId} is unknown, refuses connections, or has left heartbeats unanswered for about 500
-     * ms. The local node is alive. Does not block and is cheap enough for every request.
+     * Returns false if {@code nodeId} is unknown, refuses connections, has a stalled I/O thread, or has left heartbeats
+     * unanswered for about 500 ms. The local node is alive. Does not block and is cheap enough for every request.
      */
     boolean isAlive(NodeId nodeId);
 

@@ -39,7 +39,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
 
     private static final RpcMethod<Heartbeat, Boolean> HEARTBEAT = new RpcMethod<>(
             "cluster.heartbeat",
-            TrafficClass.CONTROL,
+            TrafficClass.LIVENESS,
             new Codec<>(
                     (heartbeat, writer) -> writer.writeLong(heartbeat.clusterId())
                             .writeString(heartbeat.senderAddress())
@@ -67,7 +67,7 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
         this.settings = settings;
         this.rpc = rpc;
         this.metadata = metadata;
-        timer = PeriodicTasks.scheduleAligned(rpc.getControlLoop(), this::sendHeartbeats, TICK_INTERVAL);
+        timer = PeriodicTasks.scheduleAligned(rpc.getLivenessLoop(), this::sendHeartbeats, TICK_INTERVAL);
         slowNodeMonitor = new SlowNodeMonitor(settings.nodeId(), rpc, metadata, this::isAlive);
         rpc.register(HEARTBEAT, heartbeat -> {
             hasReceivedHeartbeat = true;
@@ -79,7 +79,9 @@ final class HeartbeatLiveness implements Liveness, AutoCloseable {
                 foundingGuard.handleForeignHeartbeat(
                         Address.parse(heartbeat.senderAddress()), heartbeat.fromCoordinator());
             }
-            return completedFuture(!timer.isCancelled() && (clusterId == 0 || clusterId == heartbeat.clusterId()));
+            return completedFuture(!timer.isCancelled()
+                    && !rpc.hasStalledLoop()
+                    && (clusterId == 0 || clusterId == heartbeat.clusterId()));
         });
     }
 

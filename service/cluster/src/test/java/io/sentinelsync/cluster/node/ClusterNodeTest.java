@@ -87,7 +87,7 @@ class ClusterNodeTest {
                                 Uninterruptibles.sleepUninterruptibly(FailureTimeouts.scaleMillis(600));
                                 return client.liveness().getRecoveryNanos();
                             },
-                            client.rpc().getControlLoop())
+                            client.rpc().getLivenessLoop())
                     .join();
 
             assertThat(recoveryNanos).isPositive();

@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.sentinelsync.rpc.Transports;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
@@ -39,15 +40,6 @@ public final class LoopAffinity {
             continuation.run();
             return;
         }
-        channel.deregister().addListener(deregistration -> {
-            if (channel.isOpen()) {
-                // Netty closes a channel whose registration fails.
-                target.register(channel).addListener(registration -> {
-                    if (registration.isSuccess()) {
-                        continuation.run();
-                    }
-                });
-            }
-        });
+        Transports.moveChannel(channel, target, continuation);
     }
 }

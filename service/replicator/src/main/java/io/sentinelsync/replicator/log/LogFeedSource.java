@@ -1,5 +1,7 @@
 package io.sentinelsync.replicator.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -91,27 +93,29 @@ public final class LogFeedSource implements FeedSource {
 
     @Override
     public CompletableFuture<StreamHead> readLatestHead() {
-        return confirmLeadership().thenApply(this::getVerifiedHead);
+        ReplicatedLog log = openLog.get().orElse(null);
+        if (log == null) {
+            return CompletableFuture.failedFuture(createUnavailableError());
+        }
+        // The confirmation appends to the log, which a read that is refused afterwards must not cause.
+        CompletableFuture<StreamHead> precheck = log.isLeader() ? readVerifiedHead(log) : completedFuture(getHead());
+        return precheck.thenCompose(unused -> log.confirmLeadership()).thenCompose(unused -> readVerifiedHead(log));
     }
 
-    private CompletableFuture<ReplicatedLog> confirmLeadership() {
-        return openLog.get()
-                .map(log -> log.confirmLeadership().thenApply(unused -> log))
-                .orElseGet(() -> CompletableFuture.failedFuture(createUnavailableError()));
-    }
-
-    private StreamHead getVerifiedHead(ReplicatedLog log) {
+    private CompletableFuture<StreamHead> readVerifiedHead(ReplicatedLog log) {
         boolean isUnverified = log.isRecoveryUnverified();
         StreamHead head = getHead();
         // No entry follows the one that retires a stream, so such a head cannot hide a lost suffix.
         if (isUnverified && head.state() != StreamState.RETIRED) {
-            throw new ServiceException(FeedError.STREAM_RECOVERING, """
-                    The stream restarted from disks that may be old, at checkpointId=%d. It accepts clients \
-                    once it has published a new checkpoint or all its members have compared their logs. \
-                    Remedy: start all members, and make sure that the source is reachable.\
-                    """.formatted(head.checkpointId()));
+            return CompletableFuture.failedFuture(
+                    new ServiceException(FeedError.STREAM_RECOVERING, """
+                    The stream restarted from disks that may be old, at checkpointId=%d. It accepts clients once it has \
+                    read the changes that the source has received since then, or, if it cannot publish, once all its \
+                    members have compared their logs. Remedy: wait while `status` shows a falling lag; otherwise \
+                    start all members, and make sure that the source is reachable.\
+                    """.formatted(head.checkpointId())));
         }
-        return head;
+        return completedFuture(head);
     }
 
     private static boolean hasDiverged(ReplicatedLog log, LogPosition position) {

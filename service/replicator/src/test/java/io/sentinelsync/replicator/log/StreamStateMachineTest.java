@@ -269,6 +269,20 @@ class StreamStateMachineTest {
         assertThat(stateMachine.flush()).isEqualTo(lastIndex);
     }
 
+    @Test
+    void refusedHeadReadAppendsNothing() throws IOException {
+        appendVersions(1);
+        closeLog();
+        openLog();
+        assertThat(log.isRecoveryUnverified()).isTrue();
+        long appliedIndex = log.commitNoOp().join();
+
+        assertThatThrownBy(feed.readLatestHead()::join)
+                .matches(failure -> ServiceException.hasCode(failure, FeedError.STREAM_RECOVERING));
+
+        assertThat(log.getAppliedIndex()).isEqualTo(appliedIndex);
+    }
+
     private void openLog() throws IOException {
         index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20);
         stateMachine = new StreamStateMachine(index, MAX_LOG_BYTES, Runnable::run, owner);

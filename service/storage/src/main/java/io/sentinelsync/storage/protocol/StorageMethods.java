@@ -32,7 +32,7 @@ public final class StorageMethods {
     /** Summaries are small and delay a client's first checkpoint, so they do not queue behind pages and copies. */
     public static final RpcMethod<ReadRequest<String>, List<Optional<BucketSummary>>> READ_SUMMARIES = createReadMethod(
             "storage.readSummaries.1",
-            TrafficClass.CONTROL,
+            TrafficClass.CLIENT_READ,
             new Codec<>((bucket, writer) -> writer.writeString(bucket), BinaryReader::readString),
             new Codec<>(BucketSummary::writeTo, BucketSummary::readFrom));
 

@@ -35,12 +35,12 @@ final class FeedProtocol {
     static final RpcMethod<ShardId, MemberState> GET_STATE = new RpcMethod<>(
             "feed.getState", TrafficClass.CONTROL, STREAM_ID, new Codec<>(MemberState::writeTo, MemberState::readFrom));
     static final RpcMethod<ShardId, StreamHead> READ_LATEST_HEAD =
-            new RpcMethod<>("feed.readLatestHead", TrafficClass.CONTROL, STREAM_ID, StreamHead.CODEC);
+            new RpcMethod<>("feed.readLatestHead", TrafficClass.CLIENT_READ, STREAM_ID, StreamHead.CODEC);
 
     /** Requires feature level 6, as every stream with several shards does. */
     static final RpcMethod<CheckpointRead, CheckpointPage> READ_CHECKPOINTS = new RpcMethod<>(
             "feed.readCheckpoints",
-            TrafficClass.CONTROL,
+            TrafficClass.CLIENT_READ,
             new Codec<>(CheckpointRead::writeTo, CheckpointRead::readFrom),
             CheckpointPage.CODEC);
 

@@ -3,6 +3,7 @@ package io.sentinelsync.simulation.log;
 import static io.sentinelsync.simulation.log.FrameProxy.Conditions.NO_LINK;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterSettings;
@@ -110,8 +111,9 @@ final class StreamCluster implements AutoCloseable {
             case PAUSED_LEADER -> {
                 network.setConditions(new Conditions(0, 0, NO_LINK, (from, to) -> from == leader || to == leader));
                 findNode(leader)
-                        .ifPresent(node -> node.getRpc()
-                                .getEventLoops()
+                        .ifPresent(node -> Iterables.concat(
+                                        node.getRpc().getEventLoops(),
+                                        List.of(node.getRpc().getLivenessLoop()))
                                 .forEach(loop -> loop.execute(() -> Uninterruptibles.sleepUninterruptibly(duration))));
             }
             case KILLED_LEADER -> killNodes(List.of(leader));
