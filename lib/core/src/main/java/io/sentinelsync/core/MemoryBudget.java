@@ -19,14 +19,16 @@ public enum MemoryBudget {
     RAFT_SEGMENTS(32, Long.MAX_VALUE, 3),
     /** Ratis's records of the entries that are kept for absent members. They also get the unused part of {@link #RAFT_SEGMENTS}. */
     RAFT_RECORDS(100, Long.MAX_VALUE, 1),
-    /** One stream's Bloom filter of document keys, counted for eight streams. */
-    KEY_FILTER(100, Long.MAX_VALUE, 8),
+    /** One index's Bloom filters of document keys, and its unwritten changes. All indexes share {@link #KEY_FILTER_COUNT} times that. */
+    KEY_FILTER(100, Long.MAX_VALUE, MemoryBudget.KEY_FILTER_COUNT),
     /** Responses that sockets have not accepted yet, in direct buffers. */
     SOCKETS(6, 512L << 20, 0),
     /** Messages for other nodes that sockets have not accepted yet, in direct buffers. */
     RPC_QUEUES(4, 256L << 20, 0),
     /** The caches and write buffers of RocksDB, in native memory. */
     ROCKSDB_CACHE(2, Long.MAX_VALUE, 0);
+
+    public static final int KEY_FILTER_COUNT = 8;
 
     private static final double MAX_HEAP_FRACTION = 0.9;
 

@@ -33,11 +33,11 @@ final class KeyFilter {
     private static final int KEYS_PER_CURSOR = 50_000;
     private static final int MAX_COLLECTION_COUNT = 4096;
     private static final long MIN_CAPACITY = 100_000;
-    private static final double MIN_BITS_PER_KEY = 2;
-    private static final double MAX_BITS_PER_KEY = 10;
+    private static final int MIN_BITS_PER_KEY = 2;
+    private static final int MAX_BITS_PER_KEY = 10;
 
     /** A filter of one collection, and the number of keys and bits that it was made for. */
-    private record Filter(BloomFilter<Long> hashes, long capacity, double bitCount) {}
+    private record Filter(BloomFilter<Long> hashes, long capacity, long bitCount) {}
 
     private static final class CollectionState {
         final AtomicLong missCount = new AtomicLong();
@@ -53,16 +53,22 @@ final class KeyFilter {
     /** By {@link IndexKeys#getCollectionPrefix}. A collection is added at its first miss. */
     private final Map<Bytes, CollectionState> collections = new ConcurrentHashMap<>();
 
-    @GuardedBy("this")
-    private double freeBitCount;
+    private final IndexBudget budget;
 
-    /** All filters together take at most {@code maxBytes}, apart from those that a running scan will replace. */
-    KeyFilter(RocksStore store, RocksFamily family, WriteBehindBuffer buffer, Executor scanExecutor, long maxBytes) {
+    /** The bits of all filters, apart from those that a running scan will replace. */
+    @GuardedBy("this")
+    private long reservedBitCount;
+
+    @GuardedBy("this")
+    private boolean isClosed;
+
+    KeyFilter(
+            RocksStore store, RocksFamily family, WriteBehindBuffer buffer, Executor scanExecutor, IndexBudget budget) {
         this.store = store;
         this.family = family;
         this.buffer = buffer;
         this.scanExecutor = scanExecutor;
-        freeBitCount = (double) Byte.SIZE * maxBytes;
+        this.budget = budget;
     }
 
     /** Returns false only if the store and the buffer lack {@code key}. */
@@ -112,6 +118,13 @@ final class KeyFilter {
         buffer.addChanges(changes);
     }
 
+    /** Returns the filters' memory to the budget. The caller must drop this object. */
+    synchronized void close() {
+        isClosed = true;
+        budget.releaseFilterBits(reservedBitCount);
+        reservedBitCount = 0;
+    }
+
     private @Nullable CollectionState findCollection(Bytes key) {
         return collections.isEmpty() || !IndexKeys.isDocumentKey(key)
                 ? null
@@ -134,7 +147,7 @@ final class KeyFilter {
             // Every filter has false positives. Only one that has outgrown its capacity gains from a rebuild.
             if (previous != null
                     && previous.hashes().expectedFpp()
-                            < 1.5 * computeFalsePositiveRate(previous.bitCount() / previous.capacity())) {
+                            < 1.5 * computeFalsePositiveRate((double) previous.bitCount() / previous.capacity())) {
                 return;
             }
             long keyCount = estimateKeyCount(startKey, endKey);
@@ -162,18 +175,25 @@ final class KeyFilter {
     }
 
     private synchronized @Nullable Filter beginBuild(CollectionState collection, long keyCount) {
-        Filter previous = collection.completeFilter;
-        double availableBitCount = freeBitCount + (previous == null ? 0 : previous.bitCount());
-        long capacity = Math.max(MIN_CAPACITY, keyCount * 3 / 2);
-        double bitsPerKey = Math.min(MAX_BITS_PER_KEY, availableBitCount / capacity);
-        if (collection.incompleteFilter != null || bitsPerKey < MIN_BITS_PER_KEY) {
+        if (isClosed || collection.incompleteFilter != null) {
             return null;
         }
+        Filter previous = collection.completeFilter;
+        long previousBitCount = previous == null ? 0 : previous.bitCount();
+        long capacity = Math.max(MIN_CAPACITY, keyCount * 3 / 2);
+        long bitCount = budget.replaceFilterBits(
+                previousBitCount,
+                MIN_BITS_PER_KEY * capacity,
+                Math.min(MAX_BITS_PER_KEY * capacity, budget.getMaxFilterBits() - reservedBitCount + previousBitCount));
+        if (bitCount == 0) {
+            return null;
+        }
+        reservedBitCount += bitCount - previousBitCount;
         var filter = new Filter(
-                BloomFilter.create(Funnels.longFunnel(), capacity, computeFalsePositiveRate(bitsPerKey)),
+                BloomFilter.create(
+                        Funnels.longFunnel(), capacity, computeFalsePositiveRate((double) bitCount / capacity)),
                 capacity,
-                bitsPerKey * capacity);
-        freeBitCount = availableBitCount - filter.bitCount();
+                bitCount);
         collection.incompleteFilter = filter;
         return filter;
     }

@@ -2,7 +2,6 @@ package io.sentinelsync.replicator.index;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DurableFiles;
-import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.rocksdb.RocksBatch;
@@ -20,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyOptions;
 import org.slf4j.Logger;
@@ -30,10 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class RocksIndex implements IndexReader, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RocksIndex.class);
     private static final String CORRUPTION_MARKER = "CORRUPTED";
-    private static final int BATCH_BYTES = (int) Math.min(2 << 20, MemoryBudget.KEY_FILTER.getBytes() / 32);
-
-    /** The write-behind buffer takes up to eight batches of the budget, with its hash tables and unused capacity. */
-    private static final long MAX_FILTER_BYTES = MemoryBudget.KEY_FILTER.getBytes() - 8L * BATCH_BYTES;
 
     private static final RocksFamily FAMILY =
             new RocksFamily(RocksFamily.DEFAULT.name(), RocksFamily.DEFAULT.blockBytes(), RocksIndex::configureFamily);
@@ -42,7 +36,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     private final Path directory;
     private final Path databaseDirectory;
     private final Executor backgroundExecutor;
-    private final LongSupplier locationCacheBytes;
+    private final IndexBudget budget;
     private final WriteBehindBuffer buffer;
 
     private volatile RocksStore store;
@@ -55,18 +49,17 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     /** Every member fills it, so that a new leader starts with the documents that its predecessor has written. */
     private volatile LocationCache locations = createLocationCache();
 
-    /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. {@code locationCacheBytes} is read at each write. */
-    public RocksIndex(
-            RocksResources resources, Path directory, Executor backgroundExecutor, LongSupplier locationCacheBytes)
+    /** Opens the index in {@code directory}. A corrupted one is emptied, and the log or a peer then rebuilds it. */
+    public RocksIndex(RocksResources resources, Path directory, Executor backgroundExecutor, IndexBudget budget)
             throws IOException {
-        this.locationCacheBytes = locationCacheBytes;
+        this.budget = budget;
         this.backgroundExecutor = backgroundExecutor;
-        buffer = new WriteBehindBuffer(BATCH_BYTES, backgroundExecutor, this::writeBatch);
+        buffer = new WriteBehindBuffer(budget::getBatchBytes, backgroundExecutor, this::writeBatch);
         this.resources = resources;
         this.directory = directory;
         databaseDirectory = directory.resolve("index");
         store = openIntactStore();
-        keyFilter = new KeyFilter(store, FAMILY, buffer, backgroundExecutor, MAX_FILTER_BYTES);
+        keyFilter = new KeyFilter(store, FAMILY, buffer, backgroundExecutor, budget);
     }
 
     @Override
@@ -133,7 +126,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
             recordWriteFailure(e);
             return;
         }
-        locations.setMaxBytes(locationCacheBytes.getAsLong());
+        locations.setMaxBytes(budget.getLocationCacheBytes());
         changes.forEach(locations::applyChange);
     }
 
@@ -184,7 +177,8 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
             DurableFiles.movePath(sourceDirectory, databaseDirectory);
         }
         RocksStore opened = openStore();
-        keyFilter = new KeyFilter(opened, FAMILY, buffer, backgroundExecutor, MAX_FILTER_BYTES);
+        keyFilter.close();
+        keyFilter = new KeyFilter(opened, FAMILY, buffer, backgroundExecutor, budget);
         store = opened;
         isCorrupted = false;
         writeFailure = null;
@@ -212,6 +206,7 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
     @Override
     public void close() {
         store.close();
+        keyFilter.close();
     }
 
     /** Returns whether opening the index again, on a disk with free space, repairs {@code failure}. */

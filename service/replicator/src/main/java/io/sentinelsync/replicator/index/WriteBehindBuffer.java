@@ -6,6 +6,7 @@ import io.sentinelsync.core.ServiceException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class WriteBehindBuffer {
     private static final Logger LOG = LoggerFactory.getLogger(WriteBehindBuffer.class);
 
-    private final int batchBytes;
+    private final IntSupplier batchBytes;
     private final Executor executor;
     private final Consumer<List<IndexChange>> batchWriter;
 
@@ -37,7 +38,7 @@ final class WriteBehindBuffer {
     private boolean isDrainScheduled;
 
     /** Each of the two buffers holds at most twice {@code batchBytes} and one entry. {@code batchWriter} must be atomic. */
-    WriteBehindBuffer(int batchBytes, Executor executor, Consumer<List<IndexChange>> batchWriter) {
+    WriteBehindBuffer(IntSupplier batchBytes, Executor executor, Consumer<List<IndexChange>> batchWriter) {
         this.batchBytes = batchBytes;
         this.executor = executor;
         this.batchWriter = batchWriter;
@@ -45,12 +46,12 @@ final class WriteBehindBuffer {
 
     /** Adds the changes of one entry. Writes the earlier ones itself if the background write is slow or has failed. */
     void addChanges(Iterable<IndexChange> changes) {
-        if (getActiveBytes() >= 2 * batchBytes) {
+        if (getActiveBytes() >= 2 * batchBytes.getAsInt()) {
             drainChanges();
         }
         synchronized (this) {
             changes.forEach(active::addChange);
-            if (isDrainScheduled || active.getSize() < batchBytes) {
+            if (isDrainScheduled || active.getSize() < batchBytes.getAsInt()) {
                 return;
             }
             isDrainScheduled = true;

@@ -24,6 +24,7 @@ import io.sentinelsync.ingest.IngestService;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.ReplicatorSettings;
+import io.sentinelsync.replicator.index.IndexBudget;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.leader.NodeResources;
 import io.sentinelsync.replicator.leader.ReplicatorContext;
@@ -64,6 +65,7 @@ public final class ReplicatorService implements AutoCloseable {
     private final FeedServer feedServer;
     private final RocksResources rocksResources;
     private final Map<ShardId, StreamMember> members = new ConcurrentHashMap<>();
+    private final IndexBudget indexBudget = new IndexBudget(MemoryBudget.getHeapBytes(), members::size);
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("replicator-placement"));
     private final AtomicBoolean isReconciliationQueued = new AtomicBoolean();
@@ -258,10 +260,7 @@ public final class ReplicatorService implements AutoCloseable {
         storedStreams.add(shardId);
         try {
             var index = new RocksIndex(
-                    rocksResources,
-                    getDirectory(shardId),
-                    context.resources().getBlockingPool(),
-                    () -> MemoryBudget.LOCATION_CACHE.getBytes() / Math.max(1, members.size()));
+                    rocksResources, getDirectory(shardId), context.resources().getBlockingPool(), indexBudget);
             members.put(shardId, StreamMember.open(context, feedServer, index, stream, placement));
         } catch (ServiceException e) {
             if (!RocksIndex.isRepairable(e)) {

@@ -58,7 +58,8 @@ public final class IndexBenchmark {
         boolean isNew = !Files.exists(directory);
         try (var resources = new RocksResources(Long.parseLong(arguments[2]) << 20)) {
             long startNanos = System.nanoTime();
-            try (var index = new RocksIndex(resources, directory, Runnable::run, () -> 1 << 20)) {
+            try (var index =
+                    new RocksIndex(resources, directory, Runnable::run, new IndexBudget(512 << 20, () -> 16))) {
                 System.out.printf("open: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
                 var benchmark = new IndexBenchmark(index, keyCount);
                 if (isNew) {

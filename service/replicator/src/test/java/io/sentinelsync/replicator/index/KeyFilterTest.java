@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksFamily;
 import io.sentinelsync.rocksdb.RocksResources;
@@ -21,14 +22,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyFilterTest {
     private final RocksResources resources = new RocksResources(64 << 20);
-    private final WriteBehindBuffer buffer = new WriteBehindBuffer(10_000, Runnable::run, this::writeBatch);
+    private final WriteBehindBuffer buffer = new WriteBehindBuffer(() -> 10_000, Runnable::run, this::writeBatch);
     private RocksStore store;
     private KeyFilter filter;
 
     @BeforeEach
     void openStore(@TempDir Path directory) {
         store = RocksStore.open(resources, directory, List.of());
-        filter = new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, 1 << 20);
+        filter = new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, createBudget(1 << 20));
     }
 
     @AfterEach
@@ -102,7 +103,7 @@ class KeyFilterTest {
 
     @Test
     void largeCollectionWithoutMissesTakesNoMemoryFromAnother() {
-        filter = new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, 130_000);
+        filter = new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, createBudget(130_000));
         writeKeys(IntStream.range(0, 400_000).mapToObj(number -> createKey("cold", number)));
         writeKeys(0, 20_000);
         store.flush();
@@ -111,6 +112,33 @@ class KeyFilterTest {
 
         assertThat(countAcceptedKeys(-1000, 0)).isLessThan(30);
         assertThat(filter.mightContain(createKey("cold", 1))).isTrue();
+    }
+
+    /** Each filter takes all that one index may have. */
+    @Test
+    void buildsNoFilterBeyondBudgetOfNodeUntilAnotherIndexCloses() {
+        IndexBudget budget = createBudget(125_000);
+        List<KeyFilter> filters = Stream.generate(
+                        () -> new KeyFilter(store, RocksFamily.DEFAULT, buffer, Runnable::run, budget))
+                .limit(20)
+                .toList();
+        for (KeyFilter next : filters) {
+            filter = next;
+            recordMisses(1);
+        }
+        assertThat(filters)
+                .filteredOn(built -> !built.mightContain(createKey("hot", 1)))
+                .hasSize(MemoryBudget.KEY_FILTER_COUNT);
+
+        filters.get(0).close();
+        recordMisses(1);
+
+        assertThat(filter.mightContain(createKey("hot", 1))).isFalse();
+    }
+
+    /** An index has 1% of the heap, of which its write-behind buffer takes a quarter. */
+    private static IndexBudget createBudget(long filterBytes) {
+        return new IndexBudget(filterBytes * 400 / 3, () -> 1);
     }
 
     private void recordMisses(int checkCount) {

@@ -38,7 +38,8 @@ final class RocksIndexTest {
 
     @BeforeEach
     void openIndex() throws IOException {
-        index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20);
+        index = new RocksIndex(
+                resources, directory.resolve("stream"), Runnable::run, new IndexBudget(512 << 20, () -> 16));
         index.writeChanges(List.of(new IndexChange(KEY, NORTH)));
     }
 

@@ -37,7 +37,7 @@ class RowCountEstimatorTest implements IndexReader {
 
     @BeforeEach
     void openIndex(@TempDir Path directory) throws IOException {
-        index = new RocksIndex(resources, directory, Runnable::run, () -> 1 << 20);
+        index = new RocksIndex(resources, directory, Runnable::run, new IndexBudget(512 << 20, () -> 16));
     }
 
     @AfterEach

@@ -28,7 +28,7 @@ class WriteBehindBufferTest {
 
     private final Map<Bytes, Bytes> database = new ConcurrentHashMap<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
-    private WriteBehindBuffer buffer = new WriteBehindBuffer(BATCH_BYTES, backgroundTasks::add, this::writeBatch);
+    private WriteBehindBuffer buffer = new WriteBehindBuffer(() -> BATCH_BYTES, backgroundTasks::add, this::writeBatch);
     private boolean isDiskFull;
 
     @Test
@@ -59,7 +59,7 @@ class WriteBehindBufferTest {
 
     @Test
     void readerNeverSeesOlderValueDuringBackgroundWrites() {
-        buffer = new WriteBehindBuffer(100, ForkJoinPool.commonPool(), this::writeBatch);
+        buffer = new WriteBehindBuffer(() -> 100, ForkJoinPool.commonPool(), this::writeBatch);
         buffer.addChanges(List.of(new IndexChange(createKey(0), encodeNumber(0))));
         var writtenVersion = new AtomicInteger();
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {

@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.log;
 import static io.sentinelsync.replicator.log.LogRetentionTest.createReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.replicator.index.IndexBudget;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.LogRetention.LogReader;
 import io.sentinelsync.rocksdb.RocksResources;
@@ -24,7 +25,7 @@ class RetainedEntryLimitTest {
     void applyEntries(@TempDir Path directory) throws IOException {
         owner.maxRetainedEntryCount = 20;
         long maxLogBytes = 600L * StreamStateMachineTest.encodeEntry(0, 1).length();
-        var index = new RocksIndex(resources, directory, Runnable::run, () -> 1 << 20);
+        var index = new RocksIndex(resources, directory, Runnable::run, new IndexBudget(512 << 20, () -> 16));
         stateMachine = new StreamStateMachine(index, maxLogBytes, Runnable::run, owner);
         for (long logIndex = 1; logIndex <= 300; logIndex++) {
             long predecessorHash = stateMachine.getState().head().position().hash();

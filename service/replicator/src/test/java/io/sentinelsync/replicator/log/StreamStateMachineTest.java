@@ -11,6 +11,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.index.IndexBudget;
 import io.sentinelsync.replicator.index.IndexChange;
 import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -219,7 +220,8 @@ class StreamStateMachineTest {
         log.close();
         Path snapshot = directory.resolve("snapshot");
         long snapshotIndex = stateMachine.writeRaftSnapshot(snapshot);
-        var otherIndex = new RocksIndex(resources, directory.resolve("other"), Runnable::run, () -> 1 << 20);
+        var otherIndex = new RocksIndex(
+                resources, directory.resolve("other"), Runnable::run, new IndexBudget(512 << 20, () -> 16));
 
         try (var other = new StreamStateMachine(otherIndex, MAX_LOG_BYTES, Runnable::run, owner)) {
             other.installRaftSnapshot(snapshot);
@@ -284,7 +286,8 @@ class StreamStateMachineTest {
     }
 
     private void openLog() throws IOException {
-        index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20);
+        index = new RocksIndex(
+                resources, directory.resolve("stream"), Runnable::run, new IndexBudget(512 << 20, () -> 16));
         stateMachine = new StreamStateMachine(index, MAX_LOG_BYTES, Runnable::run, owner);
         log = host.openLog(1, List.of(new Member(NODE_ID, rpc.getAddress())), true, stateMachine);
         feed = new LogFeedSource(stateMachine, () -> Optional.of(log));

@@ -8,6 +8,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
+import io.sentinelsync.replicator.index.IndexBudget;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.Reason;
@@ -47,7 +48,8 @@ class StatusReporterTest {
                 new StreamProgress(StreamState.STREAMING, 0, 1, 0, 0, 0, 0, 0, null, StreamProgress.INITIAL.rules()));
         var lag = new StorageLag(MILLISECONDS.toNanos(lagMillis), 152, unavailablePartitionCount, awaitedState);
         try (var resources = new RocksResources(16 << 20);
-                var index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20)) {
+                var index = new RocksIndex(
+                        resources, directory.resolve("stream"), Runnable::run, new IndexBudget(512 << 20, () -> 16))) {
             StreamStatus status = new StatusReporter(new ShardId(1), new NodeId("node-1"), index)
                     .buildStatus(applied, true, StreamHealth.INITIAL, null, true, lag, 0);
 
@@ -68,7 +70,8 @@ class StatusReporterTest {
         StreamHealth health =
                 StreamHealth.INITIAL.withStall(Reason.fromFailure(StatusReporter.createNoLeaderError(shardId)));
         try (var resources = new RocksResources(16 << 20);
-                var index = new RocksIndex(resources, directory.resolve("stream"), Runnable::run, () -> 1 << 20)) {
+                var index = new RocksIndex(
+                        resources, directory.resolve("stream"), Runnable::run, new IndexBudget(512 << 20, () -> 16))) {
             index.writeChanges(
                     List.of(new ReloadState(Map.of(), List.of(scan), Map.of(), 0, 0, false).toIndexChange()));
 

@@ -16,6 +16,7 @@ import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.index.IndexBudget;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.replicator.log.LogFeedSource;
 import io.sentinelsync.replicator.log.LogRetention;
@@ -110,7 +111,7 @@ final class StreamNode implements StreamStateMachine.Owner, AutoCloseable {
         StreamPlacement placement = awaitPlacement();
         ExecutorService flusher = Executors.newCachedThreadPool(DaemonThreads.createFactory("index-flush-%d"));
         services.register(flusher::shutdown);
-        var index = new RocksIndex(rocks, directory.resolve("index"), flusher, () -> 1 << 20);
+        var index = new RocksIndex(rocks, directory.resolve("index"), flusher, new IndexBudget(512 << 20, () -> 16));
         stateMachine = addService(new StreamStateMachine(index, MAX_LOG_BYTES, flusher, this));
         publisher = addService(FeedServer.start(client, cluster.getRaftHost(), meters))
                 .addStream(
