@@ -33,6 +33,17 @@ The first version left the writer where it was, and waited ten more ticks before
 
 Five nodes, the source and the generator also shared three cores for 280 s of snapshots and connecting clients. None of 79 statuses named a slow node. That run ended before its steady load.
 
+## Who moves the leaders
+
+The results above are those of release 0.6, in which each leader left by itself. At the full peak that [moved them as a herd](../bugs/cluster/bug-slow-node-sheds-all-leaders.md).
+These options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| Each node moves one of its groups at a time | It cannot know the successors' load, or that another node is moving a group there |
+| The coordinator changes the preferred leaders | They say nothing about the actual leaders, and the planner would have to restore them after each wait |
+| **The coordinator asks the nodes what they lead, and commands one transfer** | Kept. It stores nothing, and sends nothing unless a node is slow. Leaders return by the usual rule |
+
 ## Limits
 
 - A node is not found if half of its peers are slow too, or if it runs for about half of each period or more.

@@ -22,11 +22,8 @@ public interface ClusterStateProvider {
         return true;
     }
 
-    /**
-     * Returns whether this node is much slower than its peers. It then hands over its groups and declines transfers, but still
-     * campaigns, so that no failover takes longer.
-     */
-    default boolean isSlow() {
+    /** Returns whether {@code nodeId} is or recently was much slower than its peers. It then ranks last as a successor. */
+    default boolean isSlow(NodeId nodeId) {
         return false;
     }
 }

@@ -2,8 +2,10 @@ package io.sentinelsync.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -292,10 +294,24 @@ final class InboundHandler {
 
     private boolean canLead() {
         return member.acceptsLeadership()
-                && !member.getHost().stateProvider().isSlow()
+                && reachesMajority()
                 && division.getRaftLog().getLastCommittedIndex()
                                 - member.getAdapter().getAppliedIndex()
                         < MAX_APPLY_LAG_TO_LEAD;
+    }
+
+    /** Returns whether this node can call enough voters to win an election. They can call it even if it cannot. */
+    private boolean reachesMajority() {
+        Collection<RaftPeer> voters = division.getRaftConf().getCurrentPeers();
+        int reachableCount = 0;
+        for (RaftPeer voter : voters) {
+            if (member.getHost()
+                    .stateProvider()
+                    .isReachable(new NodeId(voter.getId().toString()))) {
+                reachableCount++;
+            }
+        }
+        return 2 * reachableCount > voters.size();
     }
 
     private boolean contradictsCommit(long term, long index, long commitIndex) {

@@ -235,12 +235,14 @@ final class LeaderOperations {
         });
     }
 
-    /** Transfers leadership to the most advanced follower that can take it, if there is one, or leaves it to an election. */
+    /** Transfers leadership to the most suitable follower that can take it, if there is one, or leaves it to an election. */
     CompletableFuture<Void> handOverLeadership() {
         return member.getAppenders().stream()
                 .filter(PipelinedAppender::canTakeOver)
-                .max(Comparator.comparing((PipelinedAppender appender) ->
-                                appender.getHealth().isStable())
+                .max(Comparator.comparing((PipelinedAppender appender) -> !member.getHost()
+                                .stateProvider()
+                                .isSlow(appender.getMember().id()))
+                        .thenComparing(appender -> appender.getHealth().isStable())
                         .thenComparing(PipelinedAppender::getMatchIndex))
                 .map(appender -> needsElection(appender)
                         ? stepDown(HAND_OVER_CAMPAIGN_DELAY)

@@ -1,5 +1,6 @@
 package io.sentinelsync.raft;
 
+import com.google.common.primitives.Longs;
 import io.sentinelsync.core.FailureTimeouts;
 
 /**
@@ -12,7 +13,7 @@ final class LeaderWatchdog {
         NONE,
         /** The leader receives no responses from a majority, although its heartbeats may still arrive. */
         STEP_DOWN,
-        /** The leader's disk is persistently behind its followers', its node is slow, or no other node can call it. */
+        /** The leader's disk is persistently behind its followers', or no other node can call it. */
         HAND_OVER
     }
 
@@ -20,20 +21,27 @@ final class LeaderWatchdog {
     private static final int FAULT_PENALTY = 3;
     private static final int MAX_FAULT_SCORE = FailureTimeouts.scaleCount(10) * FAULT_PENALTY;
 
+    /** A stopped disk then delays a bulk load by about 8 s at most. */
+    private static final int MAX_DOUBLING_COUNT = 4;
+
     private int ticksWithoutQuorum;
     private int faultScore;
     private long previousFollowerIndex = -1;
     private long previousFlushIndex = -1;
     private boolean isBulkLoading;
-    private boolean hasFasterSuccessor;
+    private long bulkLoadStartTerm;
+    private int doublingCount;
 
-    void setBulkLoading(boolean isBulkLoading) {
+    /**
+     * Must be called at each tick, on followers too. A long sync looks like a stopped disk, and on saturated disks every
+     * member has one at some time. So each term that starts during a bulk load doubles the time that a sync may take.
+     */
+    void recordBulkLoad(boolean isBulkLoading, long term) {
+        if (!isBulkLoading || !this.isBulkLoading) {
+            bulkLoadStartTerm = term;
+        }
         this.isBulkLoading = isBulkLoading;
-    }
-
-    /** Records whether this node is slow while a follower that is not slow can take over. */
-    void setHasFasterSuccessor(boolean hasFasterSuccessor) {
-        this.hasFasterSuccessor = hasFasterSuccessor;
+        doublingCount = (int) Longs.constrainToRange(term - bulkLoadStartTerm, 0, MAX_DOUBLING_COUNT);
     }
 
     /** {@code followerIndex} is the index that all responsive followers have synced, or -1. */
@@ -45,13 +53,10 @@ final class LeaderWatchdog {
         if (isBulkLoading && reachable && flushIndex > previousFlushIndex) {
             faultScore = 0;
         }
-        if (hasFasterSuccessor && !isBulkLoading) {
-            // The node has been slow for seconds already, so these few ticks only space the attempts.
-            faultScore += MAX_FAULT_SCORE / 2;
-        }
         previousFlushIndex = flushIndex;
         previousFollowerIndex = followerIndex;
-        if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM && faultScore < MAX_FAULT_SCORE) {
+        int maxFaultScore = reachable ? MAX_FAULT_SCORE << doublingCount : MAX_FAULT_SCORE;
+        if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM && faultScore < maxFaultScore) {
             return Action.NONE;
         }
         clearSamples();

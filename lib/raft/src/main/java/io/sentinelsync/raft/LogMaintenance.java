@@ -37,6 +37,10 @@ final class LogMaintenance {
     /** Does not block. Called from the host's timer thread only. */
     void superviseLeadership(RatisMember member) {
         RaftServer.Division division = member.getDivision();
+        LogStateMachine stateMachine = member.getGroup().getStateMachine();
+        watchdog.recordBulkLoad(
+                stateMachine.isBulkLoading() || stateMachine.isReducingBacklog(),
+                division.getInfo().getCurrentTerm());
         if (!division.getInfo().isLeader()) {
             watchdog.clearSamples();
             member.getElectionTimer().onTick();
@@ -72,10 +76,6 @@ final class LogMaintenance {
         member.setReplicatedIndex(lowestIndex);
         // When load saturates every disk, the leader is behind by chance and no follower would do better.
         long followerIndex = hasFastFollower ? slowestFollowerIndex : -1;
-        watchdog.setBulkLoading(member.getGroup().getStateMachine().isBulkLoading());
-        boolean isSlow = member.getHost().stateProvider().isSlow();
-        watchdog.setHasFasterSuccessor(
-                isSlow && member.getAppenders().stream().anyMatch(PipelinedAppender::canTakeOver));
         // A node with a stalled loop answers heartbeats, but no other calls.
         boolean isStalled = member.getHost().rpc().hasStalledLoop();
         switch (watchdog.recordSample(
@@ -94,23 +94,17 @@ final class LogMaintenance {
                 Futures.ignoreResult(member.getLeaderOperations().stepDown(Duration.ofSeconds(1)));
             }
             case HAND_OVER -> {
-                LOG.warn(
-                        "The leader of {} hands over: {}",
-                        member.getGroup(),
-                        describeFault(isStalled, isSlow, reachable));
+                LOG.warn("The leader of {} hands over: {}", member.getGroup(), describeFault(isStalled, reachable));
                 Futures.ignoreResult(member.getLeaderOperations().handOverLeadership());
             }
         }
     }
 
-    private static String describeFault(boolean isStalled, boolean isSlow, boolean isReachable) {
+    private static String describeFault(boolean isStalled, boolean isReachable) {
         if (isStalled) {
             return "an I/O thread of its node is stalled";
         }
-        if (!isReachable) {
-            return "no follower's node can call it";
-        }
-        return isSlow ? "its node is slower than its peers" : "its disk is slower than its followers'";
+        return isReachable ? "its disk is slower than its followers'" : "no follower's node can call it";
     }
 
     /**

@@ -105,4 +105,12 @@ public interface LogStateMachine {
     default boolean isBulkLoading() {
         return false;
     }
+
+    /**
+     * Returns true on a leader that is behind its input and catching up, because a successor would repeat a part of that
+     * work. It then hands over only for a fault, as during a bulk load. Must not block.
+     */
+    default boolean isReducingBacklog() {
+        return false;
+    }
 }

@@ -78,6 +78,16 @@ final class RatisLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isBulkLoading() {
+        return group.getStateMachine().isBulkLoading();
+    }
+
+    @Override
+    public boolean isReducingBacklog() {
+        return group.getStateMachine().isReducingBacklog();
+    }
+
+    @Override
     public boolean hasEntriesForAllReaders() {
         return group.getStateMachine().getLowestReaderIndex()
                 >= group.getDirectory().getManifest().snapshotStateIndex();

@@ -80,6 +80,12 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Returns true on the leader if {@code follower} has been caught up, fast and able to lead for some seconds. */
     boolean isFollowerStable(NodeId follower);
 
+    /** See {@link LogStateMachine#isBulkLoading}. */
+    boolean isBulkLoading();
+
+    /** See {@link LogStateMachine#isReducingBacklog}. */
+    boolean isReducingBacklog();
+
     /** Returns true if every member is empty and none may found the group, so that it cannot start. */
     boolean isLost();
 

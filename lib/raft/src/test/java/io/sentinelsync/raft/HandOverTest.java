@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The hand-over of a host that prepares to stop, or is slow. */
+/** The hand-over of a host that prepares to stop, or has a fault. */
 @Execution(ExecutionMode.CONCURRENT)
 class HandOverTest {
     private final FaultyNetwork network = new FaultyNetwork(0);
@@ -94,18 +95,57 @@ class HandOverTest {
     }
 
     @Test
-    void slowLeaderHandsOverToTheOnlyFollowerThatIsNotSlow() throws IOException {
+    void handsOverToTheOnlyFollowerThatIsNotSlow() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();
-            int fastIndex = (group.awaitLeader() + 1) % 3;
-            int slowIndex = (fastIndex + 1) % 3;
-            ReplicatedLog fastLog = group.getNode(fastIndex).log();
+            group.slowIndexes.addAll(List.of(0, 1));
+            var fastId = new NodeId("n2");
+            ReplicatedLog firstLog = group.getNode(0).log();
 
-            group.slowIndexes.addAll(List.of(slowIndex, (fastIndex + 2) % 3));
+            // The fast follower is never stable, so only the slowness of the other one ranks it first.
+            group.isSuspected = (from, to) -> from.equals(fastId) && to.equals(new NodeId("n0"));
 
             await().atMost(TestGroup.TIMEOUT)
-                    .until(() -> fastLog.isLeader() && !fastLog.canFollowerTakeOver(new NodeId("n" + slowIndex)));
+                    .ignoreException(CompletionException.class)
+                    .until(() -> {
+                        group.callLeader(log -> log.transferLeadership(new NodeId("n0")));
+                        if (!firstLog.canFollowerTakeOver(fastId) || !firstLog.isFollowerStable(new NodeId("n1"))) {
+                            return false;
+                        }
+                        firstLog.handOverLeadership().join();
+                        return group.awaitLeader() == 2;
+                    });
+        }
+    }
+
+    @Test
+    void leaderThatNobodyCanCallHandsOverToSlowFollower() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();
+            int faultyIndex = group.awaitLeader();
+            group.slowIndexes.addAll(List.of((faultyIndex + 1) % 3, (faultyIndex + 2) % 3));
+
+            group.isSuspected = (from, to) -> to.equals(new NodeId("n" + faultyIndex));
+
+            await().atMost(TestGroup.TIMEOUT).until(() -> group.awaitLeader() != faultyIndex);
+        }
+    }
+
+    @Test
+    void followerThatCannotCallItsPeersCannotTakeOver() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            var isolatedId = new NodeId("n" + (group.awaitLeader() + 1) % 3);
+
+            group.isSuspected = (from, to) -> from.equals(isolatedId);
+
+            await().atMost(TestGroup.TIMEOUT)
+                    .until(() -> ((RatisLog) group.getNode(group.awaitLeader()).log())
+                            .listAppenders()
+                            .filter(appender -> appender.getHealth().declinesLeadership())
+                            .map(appender -> appender.getMember().id())
+                            .toList()
+                            .equals(List.of(isolatedId)));
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderWatchdogTest {
     private final LeaderWatchdog watchdog = new LeaderWatchdog();
@@ -24,7 +23,7 @@ class LeaderWatchdogTest {
 
     @Test
     void handsOverDuringBulkLoadOnlyWhenTheDiskStops() {
-        watchdog.setBulkLoading(true);
+        watchdog.recordBulkLoad(true, 1);
         assertThat(recordSamples(100, tick -> tick - tick % 4 - 4)).containsOnly(LeaderWatchdog.Action.NONE);
         assertThat(recordSamples(12, tick -> 0)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
     }
@@ -34,16 +33,6 @@ class LeaderWatchdogTest {
         assertThat(Stream.generate(() -> watchdog.recordSample(true, false, 0, 0))
                         .limit(10))
                 .containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
-    }
-
-    @Test
-    void slowNodeHandsOverOnlyAfterBulkLoad() {
-        watchdog.setHasFasterSuccessor(true);
-        watchdog.setBulkLoading(true);
-        assertThat(recordSamples(100, tick -> 1000)).containsOnly(LeaderWatchdog.Action.NONE);
-
-        watchdog.setBulkLoading(false);
-        assertThat(recordSamples(3, tick -> 1000)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
     }
 
     @Test
@@ -60,15 +49,27 @@ class LeaderWatchdogTest {
         assertThat(watchdog.recordSample(false, true, 0, 0)).isEqualTo(LeaderWatchdog.Action.STEP_DOWN);
     }
 
-    /** On saturated disks each member has such a sync at some time, so each new leader hands over too. */
     @Test
-    @ExpectedToFail(
-            value = "A long sync looks like a stopped disk; see journal/bugs/cluster/bug-slow-disks-change-leaders.md",
-            withExceptions = AssertionError.class)
-    void keepsLeaderDuringBulkLoadWhileEachSyncTakesTwentyTicks() {
-        watchdog.setBulkLoading(true);
+    void leadersStopChangingDuringBulkLoadWhileEachSyncTakesTwentyTicks() {
+        int handOverCount = 0;
+        for (long tick = 0; tick < 10_000; tick++) {
+            watchdog.recordBulkLoad(true, 1 + handOverCount);
+            if (watchdog.recordSample(true, true, tick - tick % 20, tick) == LeaderWatchdog.Action.HAND_OVER) {
+                handOverCount++;
+            }
+        }
 
-        assertThat(recordSamples(100, tick -> tick - tick % 20)).containsOnly(LeaderWatchdog.Action.NONE);
+        assertThat(handOverCount).isOne();
+    }
+
+    @Test
+    void handsOverForStoppedDiskAfterAnyNumberOfTermsOfBulkLoad() {
+        watchdog.recordBulkLoad(true, 1);
+        watchdog.recordBulkLoad(true, 100);
+        assertThat(recordSamples(162, tick -> 0)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
+
+        watchdog.recordBulkLoad(false, 100);
+        assertThat(recordSamples(12, tick -> 0)).containsOnlyOnce(LeaderWatchdog.Action.HAND_OVER);
     }
 
     /** A follower syncs one entry per tick. */

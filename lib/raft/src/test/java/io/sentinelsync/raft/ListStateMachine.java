@@ -31,6 +31,7 @@ public final class ListStateMachine implements LogStateMachine {
     volatile Runnable verifier = () -> {};
     volatile boolean isRebuildable;
     public volatile boolean canLead = true;
+    public volatile boolean isReducingBacklog;
     public volatile LongSupplier lowestReaderIndex = () -> Long.MAX_VALUE;
     volatile boolean hasDiskSpace = true;
     final List<Long> announcedHashes = Collections.synchronizedList(new ArrayList<>());
@@ -38,7 +39,7 @@ public final class ListStateMachine implements LogStateMachine {
     volatile Runnable beforeApply = () -> {};
     volatile Runnable beforeInstall = () -> {};
 
-    /** Runs on the host's timer thread, once per tick while the member leads. */
+    /** Runs on the host's timer thread, once per tick while the member runs. */
     volatile Runnable onLeaderTick = () -> {};
 
     final AtomicLong diskWriteBytes = new AtomicLong();
@@ -133,6 +134,11 @@ public final class ListStateMachine implements LogStateMachine {
     public boolean isBulkLoading() {
         onLeaderTick.run();
         return false;
+    }
+
+    @Override
+    public boolean isReducingBacklog() {
+        return isReducingBacklog;
     }
 
     @Override

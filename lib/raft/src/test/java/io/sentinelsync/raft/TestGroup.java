@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -46,6 +47,9 @@ final class TestGroup implements AutoCloseable {
 
     /** The indexes of the nodes that are slower than their peers. */
     final Set<Integer> slowIndexes = ConcurrentHashMap.newKeySet();
+
+    /** Whether the first node reports that its calls do not reach the second. */
+    volatile BiPredicate<NodeId, NodeId> isSuspected = (from, to) -> false;
 
     private final long groupId = ThreadLocalRandom.current().nextLong(1L << 48);
     private final Path directory;
@@ -84,8 +88,14 @@ final class TestGroup implements AutoCloseable {
             Rpc rpc = Rpc.start(RpcSettings.forLoopback(member.address().port()));
             var stateProvider = new ClusterStateProvider() {
                 @Override
-                public boolean isSlow() {
-                    return slowIndexes.contains(index);
+                public boolean isSlow(NodeId nodeId) {
+                    return slowIndexes.stream()
+                            .anyMatch(slow -> members.get(slow).id().equals(nodeId));
+                }
+
+                @Override
+                public boolean isReachable(NodeId nodeId) {
+                    return nodeId.equals(member.id()) || !isSuspected.test(member.id(), nodeId);
                 }
             };
             RaftHost host = RaftHost.start(

@@ -27,7 +27,7 @@ public interface Liveness {
         return 0;
     }
 
-    /** Returns why the local node declines leadership, if it is or recently was much slower than its peers. Does not block. */
+    /** Returns a value if the local node is or recently was much slower than its peers. Does not block. */
     default Optional<Slowness> findSlowness() {
         return Optional.empty();
     }

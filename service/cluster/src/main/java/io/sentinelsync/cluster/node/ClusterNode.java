@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.ReplicatedMetadata;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.placement.PlacementController;
 import io.sentinelsync.core.BackgroundBudget;
@@ -303,8 +304,8 @@ public final class ClusterNode implements AutoCloseable {
         }
 
         @Override
-        public boolean isSlow() {
-            return liveness.findSlowness().isPresent();
+        public boolean isSlow(NodeId nodeId) {
+            return SlowNodes.isSlow(view.get(), nodeId);
         }
 
         @Override

@@ -28,7 +28,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Feeds a {@link SlowNodeDetector} with the delays of a timer on the control loop, and publishes its result in {@link SlowNodes}.
+ * Feeds a {@link SlowNodeDetector} with the delays of a timer, and publishes its result in {@link SlowNodes}. The timer is on the
+ * liveness loop, because the delay of a data loop grows with the groups that the node leads, and would follow them to the next node.
  * It asks other replicators for their delays only while that timer is late. Thread-safe.
  */
 final class SlowNodeMonitor implements AutoCloseable {
@@ -46,7 +47,7 @@ final class SlowNodeMonitor implements AutoCloseable {
     private final SlowNodeDetector detector = new SlowNodeDetector(System.nanoTime());
     private volatile boolean isClosed;
 
-    /** Confined to the control loop. */
+    /** Confined to the liveness loop. */
     private CompletableFuture<?> runningUpdate = completedFuture(null);
 
     SlowNodeMonitor(NodeId nodeId, Rpc rpc, Metadata metadata, Predicate<NodeId> isAlive) {
@@ -72,7 +73,7 @@ final class SlowNodeMonitor implements AutoCloseable {
     private void scheduleSample() {
         long intervalNanos = SlowNodeDetector.drawSampleIntervalNanos(ThreadLocalRandom.current());
         long dueNanos = System.nanoTime() + intervalNanos;
-        PeriodicTasks.scheduleOnce(rpc.getControlLoop(), () -> recordSample(dueNanos), intervalNanos, NANOSECONDS);
+        PeriodicTasks.scheduleOnce(rpc.getLivenessLoop(), () -> recordSample(dueNanos), intervalNanos, NANOSECONDS);
     }
 
     private void recordSample(long dueNanos) {

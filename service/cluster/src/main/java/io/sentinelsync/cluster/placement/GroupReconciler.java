@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -134,6 +135,8 @@ final class GroupReconciler {
         boolean shouldTransfer = log.isFollowerStable(preferred)
                 && health.apply(preferred) == NodeHealth.STABLE
                 && acceptsPlacement(preferred)
+                && !isSlow(preferred)
+                && !log.isReducingBacklog()
                 && recentTransfers.asMap().putIfAbsent(placement.shardId().value(), true) == null;
         return shouldTransfer ? log.transferLeadership(preferred) : NOTHING;
     }
@@ -151,7 +154,8 @@ final class GroupReconciler {
             Optional<NodeId> successor = target.stream()
                     .map(Member::id)
                     .filter(id -> log.canFollowerTakeOver(id) && (isLeaving || acceptsPlacement(id)))
-                    .max(Comparator.comparing(log::isFollowerStable)
+                    .max(Comparator.comparing((NodeId id) -> !isSlow(id))
+                            .thenComparing(log::isFollowerStable)
                             .thenComparing(id -> placement instanceof StreamPlacement stream
                                     && stream.preferredLeader().equals(id)));
             if (successor.isPresent()) {
@@ -212,6 +216,10 @@ final class GroupReconciler {
                 changes.put(key, replacement);
             }
         });
+    }
+
+    private boolean isSlow(NodeId nodeId) {
+        return SlowNodes.isSlow(cluster.metadata().getView(), nodeId);
     }
 
     private boolean acceptsPlacement(NodeId nodeId) {

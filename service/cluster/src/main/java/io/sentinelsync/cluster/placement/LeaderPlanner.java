@@ -63,6 +63,15 @@ final class LeaderPlanner {
         return leaders;
     }
 
+    /** Returns the best of {@code nodes} as the leader of {@code shardId}, given the leaders that have been added. */
+    Optional<NodeId> selectLeader(ShardId shardId, List<NodeId> nodes) {
+        return nodes.stream().min(createPreference(shardId));
+    }
+
+    Optional<NodeId> selectLeastLoaded(List<NodeId> nodes) {
+        return nodes.stream().min(Comparator.comparing(this::computeLoad));
+    }
+
     private Comparator<NodeId> createPreference(ShardId shardId) {
         return Comparator.comparing((NodeId node) -> countLedShards(shardId, node))
                 .thenComparing(this::computeLoad)

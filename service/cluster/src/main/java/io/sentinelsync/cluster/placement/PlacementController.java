@@ -34,6 +34,7 @@ public final class PlacementController implements AutoCloseable {
     private final Function<NodeId, NodeHealth> health;
     private final GroupReconciler reconciler;
     private final MajorityLossDetector lossDetector;
+    private final LeaderMover leaderMover;
     private final ScheduledExecutorService executor = new ScheduledThreadPoolExecutor(
             1, DaemonThreads.createFactory("placement"), new ThreadPoolExecutor.DiscardPolicy());
     private final Metadata.Subscription subscription;
@@ -50,6 +51,7 @@ public final class PlacementController implements AutoCloseable {
         this.health = health;
         reconciler = new GroupReconciler(cluster, raftHost, events, health, settleTime);
         lossDetector = new MajorityLossDetector(cluster, raftHost, events);
+        leaderMover = new LeaderMover(cluster, raftHost);
         subscription = cluster.metadata().subscribe(metadata -> executor.execute(this::runStep));
         PeriodicTasks.scheduleTask(executor, this::runStep, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -66,6 +68,7 @@ public final class PlacementController implements AutoCloseable {
             reconciler.reconcileGroups(metadata);
             if (cluster.metadata().isCoordinator() && runningUpdate.isDone()) {
                 lossDetector.checkStreams(metadata);
+                leaderMover.startStep(metadata);
                 var preview = new MetadataChanges();
                 PlacementPlanner.planStep(metadata, health, preview);
                 if (!preview.isEmpty()) {

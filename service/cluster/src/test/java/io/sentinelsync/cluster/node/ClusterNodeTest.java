@@ -64,7 +64,7 @@ class ClusterNodeTest {
             ClusterClient slow = cluster.getNode(slowIndex).getClient();
 
             PeriodicTasks.scheduleTask(
-                    slow.rpc().getControlLoop(),
+                    slow.rpc().getLivenessLoop(),
                     () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(80)),
                     0,
                     10,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.cluster.ClusterEvent;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataKey;
@@ -11,6 +12,7 @@ import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.NodeLifecycle;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
+import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.node.ClusterNode;
@@ -18,6 +20,7 @@ import io.sentinelsync.cluster.node.Membership;
 import io.sentinelsync.cluster.node.TestCluster;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.raft.ListStateMachine;
 import io.sentinelsync.raft.Member;
@@ -31,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,6 +85,37 @@ class PlacementControllerTest {
                                     .getRaftHost()
                                     .listStoredGroups()
                                     .isEmpty());
+        }
+    }
+
+    @Test
+    void coordinatorMovesLeadersOffSlowNodeOnceTheyHaveNoBacklog() {
+        try (var cluster = TestCluster.start(directory, 3)) {
+            createStreams(cluster);
+            awaitMembers(cluster, 0, 1, 2);
+            ClusterNode slow = cluster.getNode(0);
+            await().atMost(TestCluster.TIMEOUT).until(() -> listLogs(slow).anyMatch(ReplicatedLog::isLeader));
+            states.values().forEach(state -> state.isReducingBacklog = true);
+
+            PeriodicTasks.scheduleTask(
+                    slow.getClient().rpc().getLivenessLoop(),
+                    () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(80)),
+                    0,
+                    10,
+                    TimeUnit.MILLISECONDS);
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> SlowNodes.isSlow(
+                                    slow.getClient().metadata().getView(),
+                                    slow.getClient().nodeId())
+                            && cluster.awaitCoordinator() != 0);
+            states.values().forEach(state -> state.isReducingBacklog = false);
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> Stream.of(1, 2)
+                                    .flatMap(index -> listLogs(cluster.getNode(index)))
+                                    .filter(ReplicatedLog::isLeader)
+                                    .count()
+                            == STREAM_IDS.size());
         }
     }
 

@@ -88,6 +88,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     @GuardedBy("this")
     private boolean hasLoggedFailure;
 
+    private volatile long deliveredAtNanos = System.nanoTime();
     private volatile StreamHealth health = StreamHealth.INITIAL;
 
     /** Must be called on {@code executor}, which has one thread; the leader starts with its next task. */
@@ -142,6 +143,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     /** Returns the health as of the last timer period. */
+    /** Returns when the last events were delivered, or else when this leader was created. */
+    public long getDeliveredAtNanos() {
+        return deliveredAtNanos;
+    }
+
     public StreamHealth getHealth() {
         return health;
     }
@@ -344,6 +350,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
 
     synchronized void deliverEvents(
             long cursorId, List<StreamEvent> events, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {
+        deliveredAtNanos = System.nanoTime();
         tracer.recordEvents(events, fetchedAtNanos);
         callProtocol((unused, nowNanos) -> protocol.onEvents(cursorId, events, prefetch, nowNanos));
     }

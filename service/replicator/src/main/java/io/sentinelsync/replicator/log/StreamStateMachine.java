@@ -48,6 +48,10 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
 
         boolean canLead();
 
+        default boolean isReducingBacklog() {
+            return false;
+        }
+
         boolean hasDiskSpace();
 
         default boolean mayUseDiskReserve() {
@@ -249,6 +253,11 @@ public final class StreamStateMachine implements LogStateMachine, AutoCloseable 
     @Override
     public boolean isBulkLoading() {
         return getFeedHead().hasIncompleteSnapshot();
+    }
+
+    @Override
+    public boolean isReducingBacklog() {
+        return owner.isReducingBacklog();
     }
 
     @Override

@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership: it keeps a {@link StreamLeader} running, notifies it of metadata, other streams and
- * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth}, {@link #getReloadWait} and {@link #usesSpools} may be called outside the stream's
- * executor.
+ * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth}, {@link #getReloadWait},
+ * {@link #isReducingBacklog} and {@link #usesSpools} may be called outside the stream's executor.
  */
 final class LeaderTerm implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
@@ -78,6 +78,7 @@ final class LeaderTerm implements AutoCloseable {
     private final ShardCoordination coordination;
     private final SiblingMonitor siblings;
     private final PauseDetector pauses = new PauseDetector(startNanos);
+    private final BacklogTracker backlog = new BacklogTracker(startNanos);
     private final Future<?> supervision;
     private volatile @Nullable StreamLeader leader;
     private volatile @Nullable Reason failure;
@@ -139,6 +140,10 @@ final class LeaderTerm implements AutoCloseable {
                 ? StreamHealth.INITIAL.withStall(lastFailure)
                 : current.getHealth();
         return member.correctHealth(health.stall() != null ? health : health.withStall(storageStall));
+    }
+
+    boolean isReducingBacklog() {
+        return leader != null && backlog.isReducingBacklog();
     }
 
     boolean usesSpools() {
@@ -211,6 +216,7 @@ final class LeaderTerm implements AutoCloseable {
             if (member.getState().head().position().index() > failedAtIndex) {
                 failure = null;
             }
+            backlog.recordSample(getHealth(), hasObservedBarrier, current.getDeliveredAtNanos(), System.nanoTime());
             diskGuard.probeMembers();
             SiblingMonitor.Decision decision = siblings.pollDecision(
                     log.isRecoveryUnverified(), member.getState().head());
@@ -405,8 +411,7 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<?> transferLeadership() {
-        Predicate<MemberProbe> isSuccessor =
-                probe -> probe.canLead() && !probe.nodeId().equals(cluster.nodeId());
+        Predicate<MemberProbe> isSuccessor = probe -> probe.canLead() && log.canFollowerTakeOver(probe.nodeId());
         return ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.PROBE_MEMBER, isSuccessor)
                 .thenCompose(probes -> probes.stream()
                         .filter(isSuccessor)

@@ -406,6 +406,12 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     @Override
+    public boolean isReducingBacklog() {
+        LeaderTerm current = term;
+        return current != null && current.isReducingBacklog();
+    }
+
+    @Override
     public void onLeadershipChanged(boolean isNowLeader) {
         executor.execute(() -> {
             LeaderTerm ended = term;
