@@ -63,9 +63,10 @@ final class DoctorCommand implements Callable<Integer> {
         findings.add(new Finding("config", Severity.OK, configFile + " is valid.", ""));
         var nodeChecker = new NodeChecker(config);
         findings.addAll(nodeChecker.checkNode());
+        CollectionFilter collections = readCollections(config.source().database());
         try (MongoSource source = MongoSource.connect(config.source())) {
             findings.addAll(source.checkSource(
-                    readCollections(config.source().database()),
+                    collections,
                     config.cluster().roles().contains(Role.REPLICATOR)
                             ? OptionalLong.of(nodeChecker.computeSpoolBytes())
                             : OptionalLong.empty()));
@@ -74,6 +75,8 @@ final class DoctorCommand implements Callable<Integer> {
                     .anyMatch(finding -> finding.check().equals("permissions") && finding.severity() == Severity.OK)) {
                 findings.add(SourceOwnerCheck.checkOwner(source, config.cluster()));
             }
+        } catch (RuntimeException e) {
+            findings.add(Finding.fromFailure("source", e));
         }
         var table = new TextTable("RESULT", "CHECK", "DETAIL");
         for (Finding finding : findings) {

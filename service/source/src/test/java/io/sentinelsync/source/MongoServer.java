@@ -207,8 +207,9 @@ public final class MongoServer implements AutoCloseable {
     }
 
     /** Kills the process, starts it on the same data and port, and returns when it accepts writes. */
-    public void restartProcess() throws IOException {
+    public void restartProcess(String... addedOptions) throws IOException {
         killProcess();
+        command.addAll(List.of(addedOptions));
         startProcess();
         waitUntilHelloHas("isWritablePrimary");
     }

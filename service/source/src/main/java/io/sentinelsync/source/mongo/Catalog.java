@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.CollectionFilter;
@@ -19,6 +20,7 @@ import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +107,36 @@ final class Catalog {
                 .filter(entry -> filter.requiresCollection(entry.name()))
                 .forEach(this::checkSupported);
         return entries;
+    }
+
+    /**
+     * Fails while a sharded source runs dropDatabase on {@code source.database}. It drops one sharded collection at a time and the
+     * sentinel's last, so a stream that acted on an earlier listing would remove its rows before SOURCE_EMPTY could hold it. After this
+     * check, a listing either precedes the drop, or the sentinel is gone.
+     */
+    void checkNotBeingDropped() {
+        if (dialect != SourceDialect.SHARDED_MONGODB) {
+            return;
+        }
+        BsonDocument aggregate = BsonDocument.parse("""
+                {aggregate: 1, cursor: {}, pipeline: [
+                  {$currentOp: {allUsers: true}}, {$match: {desc: 'DropDatabaseCoordinator'}}, {$project: {ns: 1}}]}
+                """)
+                .append("maxTimeMS", new BsonInt64(session.getReadTimeout().toMillis()));
+        List<Bytes> drops;
+        try {
+            drops = CommandCursor.readAll(session, PinnedSession.ADMIN_DATABASE, aggregate);
+        } catch (SourceException e) {
+            throw SourcePrivileges.translateDenial(e);
+        }
+        var database = new BsonString(session.getDatabase());
+        if (drops.stream()
+                .anyMatch(drop -> database.equals(RawBson.wrapDocument(drop).get("ns")))) {
+            throw new SourceException(
+                    SourceError.SOURCE_UNAVAILABLE,
+                    "The source is running dropDatabase on database=%s. Clients keep their last checkpoint."
+                            .formatted(session.getDatabase()));
+        }
     }
 
     Optional<Entry> findEntry(String collection) {

@@ -9,6 +9,7 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.ReadPreference;
 import com.mongodb.TaggableReadPreference;
+import com.mongodb.connection.ClusterConnectionMode;
 import com.mongodb.spi.dns.DnsClient;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -81,7 +82,18 @@ final class ClientSettings {
                         builder.applyToSslSettings(tls -> tls.enabled(true).context(context)));
         MongoClientSettings driverSettings = builder.build();
         checkMaxStaleness(driverSettings);
+        checkConnectionMode(driverSettings);
         return driverSettings;
+    }
+
+    /** In load-balanced mode the driver ignores {@link PinningServerSelector}. The TXT record of a mongodb+srv URI can also set it. */
+    private static void checkConnectionMode(MongoClientSettings settings) {
+        if (settings.getClusterSettings().getMode() == ClusterConnectionMode.LOAD_BALANCED) {
+            throw new SourceException(
+                    SourceError.SOURCE_SETTINGS_INVALID,
+                    "The source URI or its TXT record has loadBalanced=true, but the service must choose the mongos of each command.",
+                    "list each mongos in source.uri, without the load balancer.");
+        }
     }
 
     /** The driver applies this limit only when it selects a member of a replica set, which would fail every reader. */

@@ -252,6 +252,7 @@ public final class MongoSource implements Source {
         // Streams poll this, so it also notices a source that gains a shard while their cursors stay open.
         var catalog = new Catalog(session, clients.detectDialect(session));
         List<Catalog.Entry> entries = catalog.listSupportedEntries(filter);
+        catalog.checkNotBeingDropped();
         return new CollectionListing(
                 sentinelDocument,
                 entries.stream()

@@ -87,6 +87,10 @@ final class PinnedSession implements AutoCloseable {
         return pin.getServer();
     }
 
+    Duration getReadTimeout() {
+        return readTimeout;
+    }
+
     ClusterDescription getCluster() {
         return client.getClusterDescription();
     }

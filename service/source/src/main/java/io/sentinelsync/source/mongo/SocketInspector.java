@@ -80,6 +80,7 @@ final class SocketInspector implements ConnectionPoolListener {
 
     /**
      * If the socket leads to another process or database, runs {@code onMismatch} and fails without sending {@code command}.
+     * It also fails unsent if the socket leads directly to a member of a sharded cluster.
      *
      * @param sentinelProbe creates the probe of {@link RouterSockets}; null if {@code command} is not for the sentinel's database
      */
@@ -125,6 +126,8 @@ final class SocketInspector implements ConnectionPoolListener {
         if (requiredCounter.isPresent()) {
             return routerSockets.acceptProbe(socket, requiredCounter.getAsLong(), reply);
         }
+        // A process cannot change its role, and the socket stays unidentified, so it never carries a command.
+        SourceDialect.checkNotShardMember(socket.getServerId().getAddress(), reply);
         BsonValue processId = ReconnectionDetector.readProcessId(reply);
         processIds.replace(socket.getLocalValue(), processId);
         return reconnections.isCurrentProcess(socket.getServerId().getAddress(), processId);

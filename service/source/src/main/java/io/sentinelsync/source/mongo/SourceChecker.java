@@ -192,6 +192,8 @@ final class SourceChecker {
                             : e.toFinding(
                                     "connection",
                                     "check that the source is running, and the hosts and TLS options of the source URI."));
+        } catch (RuntimeException e) {
+            findings.add(Finding.fromFailure(check, e));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.mongodb.ServerAddress;
 import io.sentinelsync.source.ShardedSourceHost;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
@@ -74,6 +75,22 @@ enum SourceDialect {
                     UPGRADE_REMEDY);
         }
         return MONGODB;
+    }
+
+    /**
+     * Refuses a member of a sharded cluster. It lacks the other source shards' writes, and reports the end of a migration as deletes.
+     * Only a process that was started with --shardsvr or --configsvr has these fields, and hello needs no privilege.
+     */
+    static void checkNotShardMember(ServerAddress server, BsonDocument hello) {
+        if (hello.containsKey("setName")
+                && (hello.containsKey("isImplicitDefaultMajorityWC") || hello.containsKey("configsvr"))) {
+            throw new SourceException(
+                    SourceError.SOURCE_SHARDED,
+                    "The source server=%s runs with --shardsvr or --configsvr, so it can lack documents and writes of the database."
+                            .formatted(server),
+                    "list the mongos routers in source.uri, as docs/sharded-source.md describes. If the replica set belongs to no"
+                            + " sharded cluster, restart its members without that option.");
+        }
     }
 
     static SourceException createShardedError() {

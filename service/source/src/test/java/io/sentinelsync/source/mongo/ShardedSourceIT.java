@@ -578,6 +578,37 @@ class ShardedSourceIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"shard0", "config"})
+    void refusesUriThatBypassesMongos(String replicaSet) {
+        String memberUri = "mongodb://" + cluster.getMembers(replicaSet).get(0).getAddress();
+        try (MongoSource refused =
+                MongoSource.connect(new SourceSettings(memberUri, database, Duration.ofSeconds(20)))) {
+            assertFailsWith(SourceError.SOURCE_SHARDED, "mongos", refused::readSentinel);
+        }
+    }
+
+    /** MongoDB drops the sharded collections one at a time, and the sentinel's collection last. */
+    @Test
+    void listsNoCollectionsWhileDatabaseIsBeingDropped() {
+        MongoCollection<BsonDocument> tenants = cluster.createShardedCollection(database, "tenants", "region");
+        CompletableFuture<?> drop;
+        try (ClientSession session = cluster.getApplication().startSession()) {
+            // The drop of the second collection waits for this transaction's lock.
+            session.startTransaction();
+            tenants.insertOne(session, parseOrder("{region: 1}"));
+            drop = CompletableFuture.runAsync(
+                    cluster.getApplication().getDatabase(database)::drop, task -> new Thread(task).start());
+            pollInSameThread().until(() -> source.listCollectionNames(FILTER).isEmpty());
+
+            assertThat(source.readSentinel()).isNotNull();
+            assertFailsWith(SourceError.SOURCE_UNAVAILABLE, "dropDatabase", () -> source.listCollections(FILTER));
+        }
+        drop.join();
+
+        assertThat(source.listCollections(FILTER).sentinel()).isNull();
+    }
+
     @Test
     void namesEachMissingPrivilegeWithCommandsThatGrantIt() {
         String ordinaryUri = cluster.createUser("ordinary", "{role: 'readWrite', db: '%s'}".formatted(database));

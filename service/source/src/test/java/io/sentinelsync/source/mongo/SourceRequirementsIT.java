@@ -6,6 +6,7 @@ import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.model.Updates;
@@ -16,6 +17,7 @@ import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.Finding.Severity;
 import io.sentinelsync.source.MongoServer;
 import io.sentinelsync.source.SentinelStore;
+import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceSettings;
 import java.io.IOException;
@@ -113,6 +115,60 @@ class SourceRequirementsIT {
             createDocumentedUser(server);
             assertThat(checkSource("mongodb://sync:PASSWORD" + suffix.replace("/?", "/app?authSource=admin&")))
                     .allMatch(finding -> finding.severity() == Severity.OK);
+        }
+    }
+
+    @Test
+    void keepsOtherFindingsAfterUnexpectedException() throws IOException {
+        Source faultySource = Reflection.newProxy(Source.class, (proxy, method, arguments) -> {
+            throw new IllegalStateException("defect");
+        });
+        try (var server = MongoServer.startReplicaSet(directory);
+                var clients =
+                        new SourceClients(new SourceSettings(server.getUri(), DATABASE, Duration.ofSeconds(20)), null);
+                PinnedSession session = clients.openWriteSession(address -> true)) {
+            List<Finding> findings = new SourceChecker(
+                            faultySource, clients, new ShardRounds(clients, Runnable::run), session)
+                    .checkSource(FILTER, OptionalLong.empty());
+
+            assertThat(findings).first().returns("topology", Finding::check).returns(Severity.OK, Finding::severity);
+            assertThat(findings)
+                    .last()
+                    .returns(Severity.ERROR, Finding::severity)
+                    .asString()
+                    .contains("IllegalStateException: defect");
+        }
+    }
+
+    /** The restart is the first step of a conversion to a sharded cluster. */
+    @Test
+    void sendsNoCommandToMemberThatRestartsAsShard() throws IOException {
+        try (var server = MongoServer.startReplicaSet(directory);
+                MongoSource source = connectSource(server.getUri())) {
+            source.replaceSentinel(null, MongoSourceFixture.createSentinel(1, 1));
+            source.openCursor(STREAM, FILTER, null).close();
+
+            server.restartProcess("--shardsvr");
+
+            for (Runnable call : List.<Runnable>of(
+                    source::readSentinel,
+                    () -> source.bumpSentinel(1, 1, 100, BsonDocument.parse("{nonce: 7}")),
+                    () -> source.openCursor(STREAM, FILTER, null).close(),
+                    () -> source.listCollections(FILTER),
+                    () -> source.countDocuments("orders", 1))) {
+                // The first attempt can get a socket to the previous process.
+                MongoSourceFixture.pollInSameThread()
+                        .untilAsserted(() -> assertFailsWith(SourceError.SOURCE_SHARDED, "mongos", call));
+            }
+            assertThat(server.getCollection(DATABASE, SentinelStore.COLLECTION)
+                            .find()
+                            .first())
+                    .isEqualTo(MongoSourceFixture.createSentinel(1, 1));
+            assertThat(findErrors(server.getUri()))
+                    .singleElement()
+                    .returns("topology", Finding::check)
+                    .asString()
+                    .contains("--shardsvr");
         }
     }
 

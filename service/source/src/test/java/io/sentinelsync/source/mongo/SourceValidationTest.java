@@ -54,6 +54,7 @@ class SourceValidationTest {
             tlsCRLFile=/crl.pem,                        tlsCRLFile is not supported
             tsl=true&appName=@account@,                 tsl is not supported
             w=1;socketCheckIntervalMS=5,                socketCheckIntervalMS is not supported
+            loadBalanced=true,                          list each mongos
             tls=ture,                                   tls is not a boolean
             tlsInsecure=true,                           tlsInsecure can only be false
             tlsAllowInvalidCertificates=true,           tlsAllowInvalidCertificates can only be false
@@ -68,6 +69,17 @@ class SourceValidationTest {
         assertThatThrownBy(() -> ClientSettings.checkSettings(settings))
                 .hasFieldOrPropertyWithValue("code", "SOURCE_SETTINGS_INVALID")
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void refusesLoadBalancedModeOfTxtRecord() {
+        SourceSettings settings = SourceSettings.createDefault("mongodb+srv://db.source.invalid", "app");
+        DnsClient dnsClient = (name, type) -> type.equals("TXT") ? List.of("loadBalanced=true") : List.of();
+
+        assertFailsWith(
+                SourceError.SOURCE_SETTINGS_INVALID,
+                "loadBalanced=true",
+                () -> ClientSettings.createSettings(settings, dnsClient));
     }
 
     @Test
