@@ -255,8 +255,9 @@ public final class TokenVerifier {
         if (issuerKeys.isEmpty()) {
             throw GatewayError.TOKEN_ISSUER_MISMATCH.createException(
                     isListed
-                            ? "The token's iss=%s does not name its tenant tid=%s.".formatted(issuer, claims.get("tid"))
-                            : "The token's iss=%s differs from the issuer of the key that signed it. Remedy, if the provider has several forms of issuer: list the accepted ones in gateway.issuers."
+                            ? "The token's iss=%s, with tid=%s, differs from the issuer of the key that signed it."
+                                    .formatted(issuer, claims.get("tid"))
+                            : "The token's iss=%s differs from the issuer of the key that signed it. Remedy for a version 1.0 token of Microsoft Entra ID: list the accepted issuers in gateway.issuers."
                                     .formatted(issuer));
         }
         if (issuers.isEmpty() && issuerKeys.stream().allMatch(VerificationKey::isMultiTenant)) {

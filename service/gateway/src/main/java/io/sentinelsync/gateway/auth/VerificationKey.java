@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,10 @@ record VerificationKey(
     private static final Logger LOG = LoggerFactory.getLogger(VerificationKey.class);
     /** Stands for the claim {@code tid} in the issuer of a key that signs for every tenant. */
     private static final String TENANT_PLACEHOLDER = "{tenantid}";
+
+    /** The group is the tenant. The second host is that of Azure in China. */
+    private static final Pattern ENTRA_VERSION_1_ISSUER =
+            Pattern.compile("https://sts\\.(?:windows\\.net|chinacloudapi\\.cn)/([^/]+)/");
 
     /** The members that identify a key and its algorithm, or hold its public or symmetric part. */
     private static final Set<String> USED_MEMBERS = Set.of("kty", "kid", "alg", "crv", "x", "y", "n", "e", "k");
@@ -173,18 +179,18 @@ record VerificationKey(
     }
 
     /**
-     * Returns whether this key may sign for the issuer in {@code claims}. An issuer that the operator has listed overrides
-     * the key's own, because a provider can name one tenant in several forms. It must still name the token's tenant.
+     * Returns whether this key may sign for the issuer in {@code claims}. A key that names an issuer signs only for that one. The keys
+     * of Entra ID name only a tenant's version 2.0 issuer, so its version 1.0 issuer counts too if the operator has listed it.
      */
     boolean allowsIssuer(Map<String, Object> claims, boolean isListed) {
-        if (isListed) {
-            return !isMultiTenant()
-                    || !(claims.get("tid") instanceof String tenant)
-                    || String.valueOf(claims.get("iss")).contains(tenant);
+        if (issuer == null) {
+            return true;
         }
-        return issuer == null
-                || issuer.replace(TENANT_PLACEHOLDER, String.valueOf(claims.get("tid")))
-                        .equals(claims.get("iss"));
+        String ownIssuer = issuer.replace(TENANT_PLACEHOLDER, String.valueOf(claims.get("tid")));
+        String claimedIssuer = String.valueOf(claims.get("iss"));
+        Matcher version1 = ENTRA_VERSION_1_ISSUER.matcher(claimedIssuer);
+        return ownIssuer.equals(claimedIssuer)
+                || (isListed && version1.matches() && ownIssuer.endsWith("/" + version1.group(1) + "/v2.0"));
     }
 
     boolean hasSigned(SignedToken token) {

@@ -61,6 +61,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenVerifierTest {
     private volatile Instant now = Instant.parse("2027-01-01T00:00:00Z");
@@ -506,9 +507,16 @@ class TokenVerifierTest {
             ,               idp/a, ,      ,  TOKEN_ISSUER_MISMATCH
             idp/a,          ,      idp/a, ,  ana
             idp/a,          ,      idp/b, ,  TOKEN_ISSUER_MISMATCH
-            idp/a,          idp/b, idp/b, ,  ana
+            idp/a,          idp/b, idp/b, ,  TOKEN_ISSUER_MISMATCH
+            idp/a,          idp/a, idp/a, ,  ana
             idp/a,          idp/b, idp/a, ,  TOKEN_ISSUER_MISMATCH
-            idp/{tenantid}, sts/a, sts/a, a, ana
+            idp/{tenantid}, sts/a, sts/a, a, TOKEN_ISSUER_MISMATCH
+            https://login.microsoftonline.com/{tenantid}/v2.0, https://sts.windows.net/a/, https://sts.windows.net/a/, a, ana
+            https://login.microsoftonline.com/{tenantid}/v2.0, https://sts.windows.net/a/, https://sts.windows.net/a/, b, TOKEN_ISSUER_MISMATCH
+            https://login.microsoftonline.com/a/v2.0,          https://sts.windows.net/a/, https://sts.windows.net/a/, ,  ana
+            https://login.microsoftonline.com/a/v2.0,          https://sts.windows.net/b/, https://sts.windows.net/b/, b, TOKEN_ISSUER_MISMATCH
+            https://login.microsoftonline.com/a/v2.0,          ,                           https://sts.windows.net/a/, a, TOKEN_ISSUER_MISMATCH
+            https://login.microsoftonline.com/{tenantid}/v2.0, https://other.example/a/,   https://other.example/a/,   a, TOKEN_ISSUER_MISMATCH
             idp/{tenantid}, sts/a, sts/b, b, TOKEN_ISSUER_MISMATCH
             idp/{tenantid}, ,      idp/b, b, TOKEN_ISSUER_MISMATCH
             idp/{tenantid}, idp/a, idp/a, a, ana
@@ -532,6 +540,23 @@ class TokenVerifierTest {
         claims.put("tid", tenantId);
 
         assertThat(verifyToken(createVerifier(null), signToken(key, claims))).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Nothing links a key without an issuer to one; see journal/bugs/gateway/bug-key-signs-for-other-issuer.md",
+            withExceptions = AssertionError.class)
+    void refusesKeyWithoutIssuerForTokenOfAnotherListedProvider() throws Exception {
+        JWK key = generateKey("ES256", "key-1");
+        publishedKeys = new JWKSet(key).toString();
+        issuers = List.of("https://first.example", "https://second.example");
+        TokenVerifier verifier = createVerifier(null);
+
+        assertThat(List.of(
+                        verifyToken(verifier, signToken(key, Map.of("iss", issuers.get(0)))),
+                        verifyToken(verifier, signToken(key, Map.of("iss", issuers.get(1))))))
+                .contains("TOKEN_ISSUER_MISMATCH");
     }
 
     @ParameterizedTest
