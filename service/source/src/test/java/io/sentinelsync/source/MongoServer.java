@@ -214,6 +214,11 @@ public final class MongoServer implements AutoCloseable {
         waitUntilHelloHas("isWritablePrimary");
     }
 
+    public void restartWithoutOption(String option) throws IOException {
+        command.remove(option);
+        restartProcess();
+    }
+
     public void killProcess() {
         if (process != null) {
             process.destroyForcibly().onExit().join();

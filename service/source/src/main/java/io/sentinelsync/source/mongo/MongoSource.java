@@ -200,11 +200,14 @@ public final class MongoSource implements Source {
             }
             if (dialect == SourceDialect.SHARDED_MONGODB) {
                 history.splitPolicy().markSharded();
+                var lookup = new MongoDocumentKeyLookup(
+                        () -> clients.openBoundSession(requireNonNull(server), history.timeout()));
                 reader = new ShardedEventReader(
                         reader,
                         () -> readShardList(requireNonNull(server)),
-                        new DuplicateIdDetector(new MongoDocumentKeyLookup(
-                                () -> clients.openBoundSession(requireNonNull(server), history.timeout()))),
+                        new DuplicateIdDetector(lookup),
+                        new ImportedCollections(
+                                () -> clients.openBoundSession(requireNonNull(server), scanTimeout), lookup, filter),
                         clients.getHost(),
                         history.timeout().getAwaitTime());
             }

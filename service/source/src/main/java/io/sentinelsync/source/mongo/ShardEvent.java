@@ -53,6 +53,9 @@ record ShardEvent(
     /** Like {@link #DUPLICATE_ID}, for a write whose {@code _id} could not be looked up. */
     static final String UNVERIFIED_ID = "unverifiedId";
 
+    /** The {@code operationType} of an event that the service creates for each of the {@link ImportedCollections}. */
+    static final String IMPORTED_COLLECTION = "importedCollection";
+
     /** The {@code operationType} of a transaction's write to a collection outside the cursor's filter. It is never delivered. */
     static final String UNSELECTED = "unselected";
 
@@ -101,6 +104,13 @@ record ShardEvent(
         long transactionId = session == null ? NO_TRANSACTION : computeTransactionId(session, transactionNumber);
         return new ShardEvent(
                 raw, token, operation, transactionId, collection, renamedTo, documentKey, postImage, removedKeys);
+    }
+
+    /** Returns the event that precedes this sentinel event if {@code name} was imported before its round. */
+    Bytes createImportEvent(String name) {
+        return RawBson.encodeDocument(new BsonDocument("_id", RawBson.wrapDocument(token))
+                .append("operationType", new BsonString(IMPORTED_COLLECTION))
+                .append("ns", new BsonDocument("coll", new BsonString(name))));
     }
 
     boolean isInsert() {

@@ -10,6 +10,7 @@ import io.sentinelsync.source.ShardedSourceHost;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ final class ShardedEventReader implements RawEventReader {
     private final RawEventReader reader;
     private final Supplier<SourceShardList> listReader;
     private final DuplicateIdDetector duplicates;
+    private final ImportedCollections imports;
     private final ShardedSourceHost host;
     private final long fetchNanos;
     private final EventBuffer buffer;
@@ -69,10 +71,12 @@ final class ShardedEventReader implements RawEventReader {
             RawEventReader reader,
             Supplier<SourceShardList> listReader,
             DuplicateIdDetector duplicates,
+            ImportedCollections imports,
             ShardedSourceHost host,
             Duration fetchTime) {
         this.reader = reader;
         this.duplicates = duplicates;
+        this.imports = imports;
         this.listReader = listReader;
         this.host = host;
         fetchNanos = fetchTime.toNanos();
@@ -125,8 +129,9 @@ final class ShardedEventReader implements RawEventReader {
             hasAdvanced = System.nanoTime() - advancedAtNanos < MAX_REMOVAL_WAIT_NANOS
                     && findTopology().orElse(topologyAtOpen) != topologyAtOpen;
         }
-        events.forEach(this::observeEvent);
-        return duplicates.markEvents(events);
+        List<Bytes> delivered = new ArrayList<>(events.size());
+        duplicates.markEvents(events).forEach(event -> deliverEvent(event, delivered));
+        return delivered;
     }
 
     @Override
@@ -170,10 +175,8 @@ final class ShardedEventReader implements RawEventReader {
     }
 
     /** A list that no read has shown can have had a source shard that the cursor does not read. */
-    private void checkRound(@Nullable Bytes sentinel) {
-        ShardRoundRecord round = sentinel == null ? null : ShardRoundRecord.parse(RawBson.wrapDocument(sentinel));
-        TopologyTracker lists = requireNonNull(tracker);
-        if (round != null && !lists.hasTopology(round.topologyHash())) {
+    private void checkRound(ShardRoundRecord round, TopologyTracker lists) {
+        if (!lists.hasTopology(round.topologyHash())) {
             lists.addList(listReader.get());
             if (!lists.hasTopology(round.topologyHash())) {
                 throw new SourceException(
@@ -183,13 +186,22 @@ final class ShardedEventReader implements RawEventReader {
         }
     }
 
-    private void observeEvent(Bytes raw) {
+    /** The first bump whose round had a new source shard follows a discontinuity for each collection that it has brought. */
+    private void deliverEvent(Bytes raw, List<Bytes> delivered) {
         ShardEvent event = ShardEvent.parse(raw);
         if (event.isSentinelWrite()) {
-            checkRound(event.postImage());
+            Bytes sentinel = event.postImage();
+            ShardRoundRecord round = sentinel == null ? null : ShardRoundRecord.parse(RawBson.wrapDocument(sentinel));
+            if (round != null) {
+                TopologyTracker lists = requireNonNull(tracker);
+                checkRound(round, lists);
+                imports.listCollections(lists.takeAddedShards(round.topologyHash()))
+                        .forEach(name -> delivered.add(event.createImportEvent(name)));
+            }
             long topology = ShardedToken.parse(new ResumeToken(event.token())).topologyHash();
             deliveredCount = topology == deliveredTopology ? Math.min(deliveredCount + 1, RESUME_SENTINEL_COUNT) : 1;
             deliveredTopology = topology;
         }
+        delivered.add(raw);
     }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 
 /** The source shards of a sharded MongoDB, as the documents of {@code config.shards}. */
 record SourceShardList(List<BsonDocument> shards) {
@@ -34,6 +35,16 @@ record SourceShardList(List<BsonDocument> shards) {
                         .sorted()
                         .collect(Collectors.joining(",")))
                 .computeHash();
+    }
+
+    /** Returns, by name, when each source shard was added, or a later time if another one has been removed since. */
+    Map<String, BsonTimestamp> getAdditionTimes() {
+        return shards.stream()
+                .collect(Collectors.toMap(
+                        SourceShardList::getName,
+                        shard -> shard.get("topologyTime") instanceof BsonTimestamp time
+                                ? time
+                                : new BsonTimestamp(0, 1)));
     }
 
     /** Returns the addresses of each source shard's members. */

@@ -67,6 +67,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The adapter on one sharded MongoDB, with a new database per test. The sentinel is on shard0, and {@code region: 1} on shard1. */
 class ShardedSourceIT {
@@ -162,6 +163,71 @@ class ShardedSourceIT {
         List<ResumeToken> tokens = listTokens(events);
         try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, tokens.get(tokens.size() - 2))) {
             assertThat(fetchThroughNewBump(cursor).get(0)).isEqualTo(Iterables.getLast(events));
+        }
+    }
+
+    @Test
+    void requestsScanOfCollectionsThatNewShardBrings(@TempDir Path directory) throws IOException {
+        CollectionFilter filter = CollectionFilter.of(List.of("orders", "$crm.leads", "$erp.parts"), List.of());
+        try (ShardedMongo extended = ShardedMongo.start(directory, 1, 1, 1)) {
+            extended.createDatabase(database);
+            extended.createDatabase("crm");
+            extended.createShardedCollection("crm", "leads", "region");
+            MongoServer member = extended.getMembers("shard2").get(0);
+            member.restartWithoutOption("--shardsvr");
+            member.createCollection("erp", "parts")
+                    .withWriteConcern(WriteConcern.MAJORITY)
+                    .insertOne(new BsonDocument());
+            member.restartProcess("--shardsvr");
+            source.close();
+            String extendedUri = extended.createUser("sync", "'readWriteAnyDatabase', 'shardedSource'");
+            source = MongoSource.connect(new SourceSettings(extendedUri, database, Duration.ofSeconds(20)));
+            source.replaceSentinel(null, MongoSourceFixture.createSentinel(1, 1));
+
+            try (ChangeCursor cursor = source.openCursor(STREAM, filter, null)) {
+                fetchThroughNewBump(cursor);
+                extended.addShard("shard2");
+                extended.moveChunk("crm.leads", "{region: 1}", "shard2");
+                long firstNonce = lastNonce + 1;
+
+                List<ChangeEvent> events = fetchThroughNewBump(cursor);
+
+                assertThat(events.stream().takeWhile(event -> !isBumpFrom(firstNonce, event)))
+                        .filteredOn(ChangeEvent.Discontinuity.class::isInstance)
+                        .flatMap(event -> ((ChangeEvent.Discontinuity) event).collections())
+                        .containsExactly("$erp.parts");
+            }
+        }
+    }
+
+    /** The first write is acknowledged before the second begins, but the other mongos has not heard of its cluster time. */
+    @Test
+    @ExpectedToFail(
+            value = "Cluster time is not real-time order; see journal/bugs/source/bug-effect-without-cause.md",
+            withExceptions = AssertionError.class)
+    void deliversNoWriteBeforeSentinelEventWithoutWriteThatPrecededIt() {
+        MongoCollection<BsonDocument> otherBackend = cluster.getRouters().get(1).getCollection(database, "orders");
+        ResumeToken token = readTokenAtNewBump();
+        for (int trial = 0; trial < 20; trial++) {
+            Round round =
+                    source.startRound(new RoundRequest(List.of(), List.of())).join();
+            writeAheadOfOtherShards(trial);
+            otherBackend.insertOne(parseOrder("{region: 0, isEffect: true}"));
+            source.bumpAfterRound(round, 1, 1, Long.MAX_VALUE, createFields(), () -> true);
+        }
+
+        int causeCount = 0;
+        int effectCount = 0;
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
+            for (ChangeEvent event : fetchThroughNewBump(cursor)) {
+                if (event instanceof DocumentChange change && change.isInsert()) {
+                    BsonDocument document = RawBson.wrapDocument(change.document());
+                    causeCount += document.containsKey("isChecked") ? 1 : 0;
+                    effectCount += document.containsKey("isEffect") ? 1 : 0;
+                } else if (event instanceof SentinelChange) {
+                    assertThat(effectCount).isLessThanOrEqualTo(causeCount);
+                }
+            }
         }
     }
 
@@ -768,11 +834,14 @@ class ShardedSourceIT {
         pollInSameThread().until(() -> {
             bumpSentinel();
             events.addAll(cursor.fetchBatch());
-            return events.stream()
-                    .anyMatch(event -> event instanceof SentinelChange sentinel
-                            && ShardRoundRecord.readNonce(RawBson.wrapDocument(sentinel.document())) >= nonce);
+            return events.stream().anyMatch(event -> isBumpFrom(nonce, event));
         });
         return events;
+    }
+
+    private static boolean isBumpFrom(long minNonce, ChangeEvent event) {
+        return event instanceof SentinelChange sentinel
+                && ShardRoundRecord.readNonce(RawBson.wrapDocument(sentinel.document())) >= minNonce;
     }
 
     /** Returns S for each sentinel event, W for each document write and D for each discontinuity. */
