@@ -11,6 +11,7 @@ import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.plan.Plan.BucketSource;
 import io.sentinelsync.rules.plan.RowQuery;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Compares what each stream has replicated with what its collections hold now. */
@@ -80,9 +82,7 @@ public final class EmptySourceCheck implements DataLossCheck {
     /** Returns a lower bound for each database that alone fills a table, or nothing if the stream reads only one database. */
     private Map<String, Long> countReplicatedByDatabase(StreamId streamId) {
         SetMultimap<String, RowQuery> queriesByDatabase = HashMultimap.create();
-        streamRules(streamId)
-                .flatMap(rules -> rules.getPlan().sources().stream())
-                .map(BucketSource::query)
+        streamQueries(streamId)
                 .forEach(query ->
                         queriesByDatabase.put(getDatabase(query.collections().name()), query));
         Map<String, Long> counts = new HashMap<>();
@@ -134,6 +134,42 @@ public final class EmptySourceCheck implements DataLossCheck {
                         .stream())
                 .distinct()
                 .toList();
+    }
+
+    @Override
+    public List<String> listTablesWithoutCollection(StreamId streamId) {
+        return listTablesWithoutCollection(
+                streamId,
+                new ReplicatorClient(cluster).estimateRowCounts(streamId).join());
+    }
+
+    List<String> listTablesWithoutCollection(StreamId streamId, Map<OutputTable, Long> rowCounts) {
+        List<String> collections = listCollections(streamId);
+        List<RowQuery> queries = streamQueries(streamId).toList();
+        Set<OutputTable> filledTables = queries.stream()
+                .flatMap(query -> collections.stream()
+                        .filter(query.collections()::matchesCollection)
+                        .map(query::getTable))
+                .collect(Collectors.toSet());
+        return rowCounts.keySet().stream()
+                .filter(table -> rowCounts.get(table) > 0 && !filledTables.contains(table))
+                .flatMap(table -> queries.stream()
+                        .filter(query -> query.canFillTable(table))
+                        .map(query -> describeTable(table, query)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static String describeTable(OutputTable table, RowQuery query) {
+        String database = CollectionNames.findOtherDatabase(query.collections().name());
+        return database == null ? table.name() : "%s from database=%s".formatted(table.name(), database);
+    }
+
+    private Stream<RowQuery> streamQueries(StreamId streamId) {
+        return streamRules(streamId)
+                .flatMap(rules -> rules.getPlan().sources().stream())
+                .map(BucketSource::query);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.rules.OutputTable;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
@@ -59,6 +60,21 @@ class EmptySourceCheckTest {
 
         assertThat(check.countSourceDocuments(STREAM.id(), 200)).isEqualTo(100);
         assertThat(check.listMissingCollections(List.of("orders", "reports"))).containsExactly("reports");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"notes", "'\"%\"'", "memos AS notes"})
+    void listsOnlyTablesThatHaveRowsAndNoCollection(String table) {
+        String rules = RULES + "      - SELECT _id AS id FROM empty\n      - SELECT _id AS id FROM " + table + "\n";
+        EmptySourceCheck check = createCheck(new StreamRecord(STREAM.id(), "default", 1, rules, false), 100, 100);
+
+        assertThat(check.listTablesWithoutCollection(
+                        STREAM.id(),
+                        Map.of(
+                                new OutputTable("orders", false), 100L,
+                                new OutputTable("notes", false), 1L,
+                                new OutputTable("empty", false), 0L)))
+                .containsExactly("notes");
     }
 
     /** The source's only collection is {@code orders}, and {@code reports} is a view. */

@@ -24,6 +24,14 @@ public interface DataLossCheck {
         return List.of();
     }
 
+    /**
+     * Describes each table of {@code streamId} that has rows, although the source has no collection that could fill it. Blocks, and fails
+     * with the source or like {@link #countReplicatedDocuments}.
+     */
+    default List<String> listTablesWithoutCollection(StreamId streamId) {
+        return List.of();
+    }
+
     /** Returns those of {@code collections} that the source lacks. Blocks, and fails with the source. */
     default List<String> listMissingCollections(List<String> collections) {
         return List.of();

@@ -23,6 +23,7 @@ import io.sentinelsync.sentinel.SourceAddress;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.source.GrowthMeter;
+import io.sentinelsync.source.SourceException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,9 +117,27 @@ public final class DataLossGuard {
                 || epoch == SourceRecord.readFrom(latest).confirmedEpoch()) {
             return;
         }
-        Map<StreamId, Long> counts = countReplicatedDocuments(Baseline.readFrom(latest));
-        counts.forEach((streamId, count) -> compareCounts(latest, streamId, count));
-        Map<StreamId, List<String>> currentCollections = Maps.toMap(counts.keySet(), check::listCollections);
+        Baseline stored = Baseline.readFrom(latest);
+        Map<StreamId, Long> counts = countReplicatedDocuments(stored);
+        Map<StreamId, List<String>> currentCollections = new HashMap<>();
+        for (Map.Entry<StreamId, Long> count : counts.entrySet()) {
+            try {
+                if (stored.getCount(count.getKey()) > 0) {
+                    // An unfinished repair has made the first check, and the stream can lack a leader now.
+                    compareCounts(latest, count.getKey(), count.getValue());
+                } else {
+                    checkBeforeScan(latest, count.getKey(), count.getValue());
+                }
+                currentCollections.put(count.getKey(), check.listCollections(count.getKey()));
+            } catch (SourceException e) {
+                if (e.getKind() != SourceException.Kind.MISCONFIGURED) {
+                    throw e;
+                }
+                // The rules of one stream must not keep the others from the repair. Its leader makes the check instead.
+                count.setValue(stored.getCount(count.getKey()) > 0 ? count.getValue() : UNKNOWN_COUNT);
+                currentCollections.put(count.getKey(), List.of());
+            }
+        }
         var resultingEpoch = new AtomicLong();
         metadata.update((metadataView, changes) -> {
                     resultingEpoch.set(epoch);
@@ -145,7 +164,7 @@ public final class DataLossGuard {
         MetadataView latest = metadata.readLatest().join();
         boolean isPending = Baseline.readFrom(latest).getCount(streamId) == UNKNOWN_COUNT;
         long count = isPending ? check.countReplicatedDocuments(streamId) : UNKNOWN_COUNT;
-        compareCounts(latest, streamId, count);
+        checkBeforeScan(latest, streamId, count);
         metadata.update((metadataView, changes) -> {
                     Baseline stored = Baseline.readFrom(metadataView);
                     if (isBaselineObsolete(metadataView, streamId, checkpointId)) {
@@ -275,18 +294,33 @@ public final class DataLossGuard {
         return StreamRecord.listShards(metadataView, streamId).size();
     }
 
+    /** Makes the first check. A collection that is missing by then is in no baseline, so only the stream's rows show its loss. */
+    private void checkBeforeScan(MetadataView inspected, StreamId streamId, long replicatedCount) {
+        compareCounts(inspected, streamId, replicatedCount);
+        List<String> tables = replicatedCount > 0 ? check.listTablesWithoutCollection(streamId) : List.of();
+        if (!tables.isEmpty()) {
+            String reason = "%s has rows of tables=%s, whose collections the source lacks."
+                    .formatted(describeStream(inspected, streamId), tables);
+            holdStreams(SourceRecord.readFrom(inspected), reason);
+            throw createHoldError(reason);
+        }
+    }
+
+    private static String describeStream(MetadataView metadataView, StreamId streamId) {
+        return metadataView
+                .get(StreamRecord.TABLE.getKey(streamId))
+                .map(stream -> "ruleSet=" + stream.ruleSet())
+                .orElse("streamId=" + streamId);
+    }
+
     /** Returns the source's count, up to {@code replicatedCount}. If that is too low, it holds the streams and throws. */
     private long compareCounts(MetadataView inspected, StreamId streamId, long replicatedCount) {
         long sourceCount = replicatedCount > 0 ? check.countSourceDocuments(streamId, replicatedCount) : 0;
         // A stream that was deleted meanwhile has no collections.
         if (DataLossCheck.isDataLost(replicatedCount, sourceCount)
                 && check.listStreams().contains(streamId)) {
-            String subject = inspected
-                    .get(StreamRecord.TABLE.getKey(streamId))
-                    .map(stream -> "ruleSet=" + stream.ruleSet())
-                    .orElse("streamId=" + streamId);
             String reason = "%s had replicated at least %d documents, and its collections held %d."
-                    .formatted(subject, replicatedCount, sourceCount);
+                    .formatted(describeStream(inspected, streamId), replicatedCount, sourceCount);
             holdStreams(SourceRecord.readFrom(inspected), reason);
             throw createHoldError(reason);
         }

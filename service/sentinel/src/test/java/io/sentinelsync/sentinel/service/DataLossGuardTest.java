@@ -27,6 +27,8 @@ import io.sentinelsync.sentinel.loss.DataLossCheck;
 import io.sentinelsync.sentinel.loss.DataLossGuard;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.GrowthMeter;
+import io.sentinelsync.source.SourceError;
+import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -43,6 +45,8 @@ class DataLossGuardTest {
     private boolean hasLeader = true;
     private long replicatedCount = 100;
     private long sourceCount = 100;
+    private boolean isAccessDenied;
+    private List<String> tablesWithoutCollection = List.of();
     private List<String> existingCollections = List.of("notes", "orders");
 
     @Test
@@ -51,6 +55,31 @@ class DataLossGuardTest {
         existingCollections = List.of("orders");
 
         assertThatThrownBy(() -> guard.checkStream(STREAM_ID)).hasMessageContaining("collections=[notes]");
+    }
+
+    @Test
+    void holdsRepairIfCollectionOfSmallTableIsAlreadyMissing() {
+        DataLossGuard guard = startNode();
+        database.restoreSentinel(null);
+        tablesWithoutCollection = List.of("parts");
+
+        assertThatThrownBy(this::writeBump).hasMessageContaining("tables=[parts]");
+        assertThat(guard.findHold()).isPresent();
+    }
+
+    @Test
+    void repairsSentinelAlthoughOneStreamMayNotReadItsCollections() {
+        DataLossGuard guard = startNode();
+        database.restoreSentinel(null);
+        isAccessDenied = true;
+
+        writeBump();
+
+        assertThat(guard.isBaselinePending(OTHER_STREAM_ID)).isFalse();
+        assertThat(guard.isBaselinePending(STREAM_ID)).isTrue();
+        isAccessDenied = false;
+        tablesWithoutCollection = List.of("parts");
+        assertThatThrownBy(() -> guard.updateBaseline(STREAM_ID, 0)).hasMessageContaining("tables=[parts]");
     }
 
     @Test
@@ -250,7 +279,15 @@ class DataLossGuardTest {
 
         @Override
         public long countSourceDocuments(StreamId streamId, long maxCount) {
+            if (isAccessDenied && streamId.equals(STREAM_ID)) {
+                throw new SourceException(SourceError.SOURCE_ACCESS_DENIED, "The user may not read database=erp.");
+            }
             return sourceCount;
+        }
+
+        @Override
+        public List<String> listTablesWithoutCollection(StreamId streamId) {
+            return tablesWithoutCollection;
         }
     }
 }
