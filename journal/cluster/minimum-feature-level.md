@@ -49,3 +49,8 @@ Repeating the switches showed two ways to get that report. Which of them the fir
 
 Both releases that can now share a cluster store the count. An event is still repeated if a leader stops between the event and the count, so the repeated event now
 names the `resnapshotCount` and says that no further re-snapshot starts.
+
+## Level 7
+
+Release 0.7 keeps the minimum at 5, so it runs beside both 0.5 and 0.6. Raising it would delete the checks of level 6 from most modules, in a release that only fixes bugs.
+The cost is that those checks stay, with the limits of a cluster at level 5.

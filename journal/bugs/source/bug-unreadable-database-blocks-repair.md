@@ -12,3 +12,5 @@ A transient failure still repeats the whole preparation.
 **Test.** `DataLossGuardTest.repairsSentinelAlthoughOneStreamMayNotReadItsCollections` failed without the fix.
 
 **Cost.** None.
+
+**What remains.** After a move to DocumentDB, the rule set that read the other database confirms edits again only after both its corrected deployment and `rules migrate finish`, because its old stream stays stalled.
