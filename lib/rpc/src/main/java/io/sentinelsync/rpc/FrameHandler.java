@@ -34,6 +34,9 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     abstract void handleFailure(Channel channel, Throwable cause);
 
+    /** Reports that more bytes of an incomplete frame have arrived, {@code elapsedNanos} after its previous ones. */
+    void handleTransferProgress(long elapsedNanos) {}
+
     final void attachTo(Channel channel) {
         Transports.disablePacing(channel);
         channel.pipeline()
@@ -41,7 +44,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
                 .addLast(
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-                        new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                        new FrameDecoder(),
                         this);
     }
 
@@ -78,5 +81,23 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         handleFailure(context.channel(), cause);
         Futures.ignoreResult(context.close());
+    }
+
+    private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+        private long readAtNanos;
+
+        FrameDecoder() {
+            super(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+            long nowNanos = System.nanoTime();
+            if (actualReadableBytes() > 0) {
+                handleTransferProgress(nowNanos - readAtNanos);
+            }
+            readAtNanos = nowNanos;
+            super.channelRead(context, bytes);
+        }
     }
 }

@@ -44,6 +44,9 @@ final class InboundConnection extends FrameHandler {
     private boolean hasReceivedFrame;
     private @Nullable Greeting peerGreeting;
 
+    /** The class of the last request. A peer uses each connection for one class. */
+    private @Nullable TrafficClass trafficClass;
+
     /** Belongs to no peer until the greeting, which a release of feature level 1 does not send. */
     private PeerActivity activity = new PeerActivity();
 
@@ -97,6 +100,13 @@ final class InboundConnection extends FrameHandler {
     }
 
     @Override
+    void handleTransferProgress(long elapsedNanos) {
+        if (trafficClass != null) {
+            activity.recordTransferProgress(trafficClass);
+        }
+    }
+
+    @Override
     void handleFailure(Channel channel, Throwable cause) {
         if (!(cause instanceof IOException)) {
             server.logger()
@@ -131,6 +141,7 @@ final class InboundConnection extends FrameHandler {
     private <Q, R> void serveRequest(
             Channel channel, long callId, MethodRegistry.Registration<Q, R> registration, BinaryReader body) {
         RpcMethod<Q, R> method = registration.method();
+        trafficClass = method.trafficClass();
         registration
                 .invokeHandler(() -> method.requestCodec().decoder().apply(body))
                 .thenAccept(response -> {

@@ -56,6 +56,7 @@ final class OutboundConnection extends FrameHandler {
     /** Frames that await the connection attempt. */
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
 
+    private long transferNanos;
     private @Nullable Channel channel;
     private final CompletableFuture<Integer> peerLevel = new CompletableFuture<>();
     private @Nullable Greeting peerGreeting;
@@ -111,14 +112,31 @@ final class OutboundConnection extends FrameHandler {
             response.completeExceptionally(closeCause);
             return;
         }
+        awaitResponse(callId, method, timeout, getIdleClockNanos() + timeout.toNanos(), response);
+    }
+
+    private <R> void awaitResponse(
+            long callId, RpcMethod<?, R> method, Duration timeout, long deadlineNanos, CompletableFuture<R> response) {
         ScheduledFuture<?> timer = eventLoop.schedule(
                 () -> {
-                    pendingCalls.remove(callId);
-                    response.completeExceptionally(Rpc.createTimeoutError(peer, method, timeout));
+                    if (deadlineNanos - getIdleClockNanos() > 0) {
+                        awaitResponse(callId, method, timeout, deadlineNanos, response);
+                    } else {
+                        pendingCalls.remove(callId);
+                        response.completeExceptionally(Rpc.createTimeoutError(peer, method, timeout));
+                    }
                 },
-                timeout.toNanos(),
+                deadlineNanos - getIdleClockNanos(),
                 TimeUnit.NANOSECONDS);
         pendingCalls.put(callId, new PendingCall<>(method, response, timer));
+    }
+
+    /**
+     * Returns the time of the calls' timeouts, which omits the time in which responses were arriving. They arrive in order, so
+     * a repeated call would wait behind the same bytes and then take as long again.
+     */
+    private long getIdleClockNanos() {
+        return System.nanoTime() - transferNanos;
     }
 
     void writeFrame(ByteBuf frame) {
@@ -194,6 +212,11 @@ final class OutboundConnection extends FrameHandler {
         if (call != null) {
             call.completeCall(peer, type, body);
         }
+    }
+
+    @Override
+    void handleTransferProgress(long elapsedNanos) {
+        transferNanos += elapsedNanos;
     }
 
     @Override

@@ -172,6 +172,14 @@ public final class Rpc implements AutoCloseable {
         return getActivity(peer).findReceivedAtNanos();
     }
 
+    /**
+     * Returns whether an incomplete request of {@code trafficClass} from {@code peer} has grown within {@code maxSilence}. That peer's
+     * other messages of the class wait behind it.
+     */
+    public boolean isReceivingRequest(Address peer, TrafficClass trafficClass, Duration maxSilence) {
+        return getActivity(peer).isTransferring(trafficClass, maxSilence);
+    }
+
     /** Returns the highest level that the release of {@code peer}, another node, supports, even if that is below the minimum. */
     public CompletableFuture<Integer> readFeatureLevel(Address peer, Duration timeout) {
         CompletableFuture<Integer> level = getConnection(peer, PROBE).getPeerLevel();
@@ -189,7 +197,10 @@ public final class Rpc implements AutoCloseable {
         registry.register(method, handler);
     }
 
-    /** Calls {@code method}. The result fails with the handler's {@link ServiceException} or with an {@link RpcError}. */
+    /**
+     * Calls {@code method}. The result fails with the handler's {@link ServiceException} or with an {@link RpcError}. {@code
+     * timeout} omits the time in which a response of the method's traffic class is arriving from {@code peer}.
+     */
     public <Q, R> CompletableFuture<R> call(Address peer, RpcMethod<Q, R> method, Q request, Duration timeout) {
         var response = new CompletableFuture<R>();
         try {

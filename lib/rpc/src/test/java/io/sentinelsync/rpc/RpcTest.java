@@ -129,6 +129,25 @@ class RpcTest {
     }
 
     @Test
+    void timesOutOnlyWhileNoResponseIsArriving() throws IOException {
+        Duration timeout = Duration.ofSeconds(2);
+        Bytes response = Bytes.wrap(new byte[3 * ThrottledEndpoint.BYTES_PER_SECOND]);
+        try (var slowServer = new ThrottledEndpoint()) {
+            Address address = slowServer.getRpc().getAddress();
+            slowServer.getRpc().register(ECHO, request -> CompletableFuture.completedFuture(response));
+            CompletableFuture<Bytes> first = client.call(address, ECHO, Bytes.EMPTY, timeout);
+            CompletableFuture<Bytes> queued = client.call(address, ECHO, Bytes.EMPTY, timeout);
+            CompletableFuture<Bytes> interrupted = client.call(address, ECHO, Bytes.EMPTY, timeout);
+
+            assertThat(List.of(first.join(), queued.join())).containsOnly(response);
+            slowServer.cutLink();
+
+            assertThatThrownBy(interrupted::join)
+                    .matches(failure -> ServiceException.hasCode(failure, RpcError.RPC_TIMEOUT));
+        }
+    }
+
+    @Test
     void closesSilentConnectionAndKeepsIdleOneOpen() throws IOException {
         var delayedResponse = new CompletableFuture<Bytes>();
         server.register(ECHO, request -> delayedResponse);

@@ -240,6 +240,18 @@ class IngestLivenessTest extends ScenarioTestBase {
                 .allSatisfy(spool -> assertThat(spool.getStatus().lagMillis()).isBetween(18_000L, 22_000L));
     }
 
+    @Test
+    void keepsLagOfReadersAfterFailedReadOfSentinel() {
+        raiseLag(spools, 20);
+        spools.forEach(spool -> spool.failsSentinelReads = true);
+        writeFor(Duration.ofSeconds(3));
+        spools.forEach(spool -> spool.failsSentinelReads = false);
+        writeFor(Duration.ofSeconds(3));
+
+        assertThat(spools.subList(0, 2))
+                .allSatisfy(spool -> assertThat(spool.getStatus().lagMillis()).isBetween(18_000L, 22_000L));
+    }
+
     /** The documents are large enough that every reply of the source and of the spools is a backlog. */
     @Test
     void addsNoDelayToThatOfLaggingReaders() {

@@ -31,6 +31,7 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,6 +65,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     boolean refusesReads;
     boolean refusesCopies;
     boolean refusesHeartbeats;
+    boolean failsSentinelReads;
     Duration readDelay = Duration.ZERO;
     private Duration lag = Duration.ZERO;
 
@@ -237,6 +239,9 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
 
     @Override
     public CompletableFuture<ParsedSentinel> readSentinel() {
+        if (failsSentinelReads) {
+            return CompletableFuture.failedFuture(new IOException("The read of the sentinel timed out."));
+        }
         return process.callSource(() -> {
             simulation.source.checkAvailable();
             return SentinelDocument.parse(isCutOffFromSource ? null : simulation.source.getLastCommit().sentinel);

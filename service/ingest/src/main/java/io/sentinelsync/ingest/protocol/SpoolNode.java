@@ -319,11 +319,12 @@ public final class SpoolNode implements AutoCloseable {
                 && peers.countPeers(environment.listSpools(), peers::isCurrent) > 0;
     }
 
-    /** Readers that lag equally learn of it only from the source. After a failure, the lag counts from the peers' counters. */
+    /** Readers that lag equally learn of it only from the source. A failed read keeps the counter, because a lower one means a restore. */
     private CompletableFuture<?> readSourceCounter(AsyncSource source) {
         return (reader.isRunning() ? source.readSentinel() : CompletableFuture.<ParsedSentinel>completedFuture(null))
-                .handle((parsed, failure) ->
-                        sourceCounter = parsed instanceof SentinelDocument sentinel ? sentinel.counter() : 0);
+                .thenApply(
+                        parsed -> sourceCounter = parsed instanceof SentinelDocument sentinel ? sentinel.counter() : 0)
+                .exceptionally(failure -> sourceCounter);
     }
 
     private long countSoleCounters(long endCounter) {

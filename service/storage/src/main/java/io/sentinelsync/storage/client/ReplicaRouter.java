@@ -117,6 +117,10 @@ public final class ReplicaRouter {
         @GuardedBy("this")
         private int unansweredCount;
 
+        /** Set at the timeout. No further request starts, but a response that is arriving may still complete the read. */
+        @GuardedBy("this")
+        private boolean isOverdue;
+
         private volatile String lastFailure = "no replica has the partition or has answered";
 
         Read(
@@ -132,7 +136,7 @@ public final class ReplicaRouter {
                     .map(query -> new Item<T, R>(query, Buckets.getPartition(bucketOfItem.apply(query))))
                     .toList();
             unansweredCount = items.size();
-            Future<?> timer = scheduleTask(READ_TIMEOUT, this::failRead);
+            Future<?> timer = scheduleTask(READ_TIMEOUT, this::markOverdue);
             Futures.onCompletion(result, (answers, failure) -> timer.cancel(false));
         }
 
@@ -147,7 +151,7 @@ public final class ReplicaRouter {
             List<Item<T, R>> exhausted = new ArrayList<>();
             synchronized (this) {
                 for (Item<T, R> item : candidates) {
-                    if (item.answer != null) {
+                    if (item.answer != null || isOverdue) {
                         continue;
                     }
                     NodeId nodeId = chooseNode(
@@ -211,12 +215,14 @@ public final class ReplicaRouter {
                     NodeCalls.callNode(cluster.rpc(), metadata, nodeId, method, request, CALL_TIMEOUT),
                     (answers, failure) -> {
                         hedgeTimer.cancel(false);
+                        Optional<List<R>> results;
                         synchronized (this) {
                             pendingNodes.remove(nodeId);
+                            results = failure == null ? recordAnswers(group, answers) : Optional.empty();
                         }
                         if (failure == null) {
                             hedgeDelay.recordLatency(System.nanoTime() - sentAtNanos);
-                            recordAnswers(group, answers).ifPresent(result::complete);
+                            results.ifPresent(result::complete);
                             if (answers.contains(Optional.<R>empty())) {
                                 followUp.run();
                             }
@@ -229,6 +235,7 @@ public final class ReplicaRouter {
                                             ServiceException.from(failure).getMessage());
                             followUp.run();
                         }
+                        failIfExhausted();
                     });
         }
 
@@ -247,7 +254,19 @@ public final class ReplicaRouter {
                             .toList());
         }
 
-        private void failRead() {
+        private void markOverdue() {
+            synchronized (this) {
+                isOverdue = true;
+            }
+            failIfExhausted();
+        }
+
+        private void failIfExhausted() {
+            synchronized (this) {
+                if (!isOverdue || !pendingNodes.isEmpty() || unansweredCount == 0) {
+                    return;
+                }
+            }
             result.completeExceptionally(new ServiceException(
                     StorageError.STORAGE_UNAVAILABLE,
                     ("No storage replica answered for streamId=%s at logIndexes=%s within %d s (%s). Clients cannot catch up until one does. "

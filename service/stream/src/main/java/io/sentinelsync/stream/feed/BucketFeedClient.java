@@ -80,7 +80,7 @@ final class BucketFeedClient implements BucketFeed {
     private boolean isLocating;
     private boolean isUpdateScheduled;
 
-    /** Grows with each timeout since the last progress, so that a slow link can deliver a large entry. */
+    /** Grows with each timeout since the last progress, so that a busy member can prepare a large entry. */
     private Duration silenceTimeout = SILENCE_BACKOFF.initial();
 
     private volatile long liveUntilNanos = System.nanoTime();
@@ -167,7 +167,9 @@ final class BucketFeedClient implements BucketFeed {
 
     private void handleTick() {
         long nowNanos = System.nanoTime();
-        if (session != null && nowNanos - session.receivedAtNanos > silenceTimeout.toNanos()) {
+        if (session != null
+                && nowNanos - session.receivedAtNanos > silenceTimeout.toNanos()
+                && !rpc.isReceivingRequest(session.member, FeedProtocol.PUSH.trafficClass(), silenceTimeout)) {
             silenceTimeout = SILENCE_BACKOFF.computeNext(silenceTimeout);
             closeSession();
         }

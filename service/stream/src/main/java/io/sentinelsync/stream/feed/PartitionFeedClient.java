@@ -64,7 +64,7 @@ final class PartitionFeedClient implements PartitionFeed {
     private CompletableFuture<Optional<Address>> selection = new CompletableFuture<>();
     private @Nullable PacedRead pacedRead;
 
-    /** Grows with each recent timeout, so that a slow link can deliver a large batch. */
+    /** Grows with each recent timeout, so that a busy member can read a large batch. */
     private Duration readTimeout = READ_BACKOFF.initial();
 
     private Duration probeTimeout = PROBE_BACKOFF.initial();

@@ -18,12 +18,14 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.raft.VoterHistory;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcSettings;
+import io.sentinelsync.rpc.ThrottledEndpoint;
 import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -340,6 +342,32 @@ class FeedTest {
         members.get(1).appendEntry(StreamState.STREAMING, "x");
         members.get(1).appendEntry(StreamState.STREAMING, "x");
         waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3");
+    }
+
+    @Test
+    void deliversEntryWhoseTransferExceedsSilenceTimeout() throws IOException {
+        commitEntry(StreamState.STREAMING, "y");
+        try (var gateway = new ThrottledEndpoint();
+                var slowClient = new FeedClient(
+                        new NodeId("slow"),
+                        gateway.getRpc(),
+                        id -> listAddresses(),
+                        address -> false,
+                        meters,
+                        new TraceLog())) {
+            BucketFeed feed = slowClient.subscribeBuckets(STREAM, executor, new RecordingListener());
+            executor.execute(() -> feed.addBuckets(List.of("x")));
+            waitForEvents("gap 1", "subscribed [x] 1");
+            Bytes row = Bytes.wrap(new byte[4 * ThrottledEndpoint.BYTES_PER_SECOND]);
+            var entry = new FeedEntry(
+                    new StreamHead(new LogPosition(2, 2), 2, 2, 2, StreamState.STREAMING),
+                    List.of(new Operation("x", 2, Operation.Kind.PUT, 1, Bytes.EMPTY, row)),
+                    List.of());
+
+            members.forEach(member -> member.appendEntry(entry));
+
+            waitForEvents("gap 1", "subscribed [x] 1", "x 2");
+        }
     }
 
     @Test
