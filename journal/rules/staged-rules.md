@@ -63,7 +63,7 @@ A stream that loses a log while it stages rules is rebuilt with those rules, and
 |---|---|
 | Rebuild the served rules, and discard the staged ones | The earlier behavior. A revocation that the operator has deployed never applies |
 | Rebuild the served rules under their number, and queue the staged ones as a migration | Keeps both the revocation and the checks. Not built: two streams would share a version number, and `rules deploy`, restores and token policies would have to handle that |
-| **Rebuild the staged rules** | Kept, as a known issue. An automatic migration behaves the same, and deploying the earlier rules restores the rows |
+| **Rebuild the staged rules** | Kept, and [held until the operator decides](../bugs/rules/bug-loss-publishes-unchecked-rules.md). An automatic migration behaves the same, and deploying the earlier rules restores the rows |
 
 ### Row counts with stream shards
 

@@ -54,6 +54,5 @@ The others keep an old founder's log from replacing the majority's, which Raft d
 ## Limits
 
 - A restore that includes the sentinel, or a deleted sentinel, leaves no evidence (`cannotDetectRestoreThatIncludesSentinel`).
-- A backup from the middle of a migration returns some users to the earlier version until the migration resumes. It is held only if the migration had moved its last user.
-  Likewise, a backup from between a change in place and its first checkpoint is not held, and repeats that change.
-- A deployment that omits `--audience` keeps the restored one. The command prints it in a warning.
+- A backup from the middle of a deployment was not held at first; see [its fix](../bugs/rules/bug-restore-during-deployment-not-held.md).
+- A deployment that omits `--audience` keeps the restored one if that is the default. The command prints it in a warning.

@@ -4,6 +4,7 @@ import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.core.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public final class LostProgress {
     }
 
     /**
-     * If {@code sentinel} is ahead, makes connecting clients wait for a later checkpoint, adopts its generation and returns true.
+     * If {@code sentinel} is ahead, makes connecting clients wait for a later checkpoint, holds the rule sets that were changing, adopts its generation and returns true.
      * The update that supplies {@code latest} must have started after {@code sentinel} was read.
      */
     public static boolean recordIfLost(MetadataView latest, MetadataChanges changes, @Nullable Bytes sentinel) {
@@ -31,6 +32,7 @@ public final class LostProgress {
         }
         changes.put(ProgressGeneration.KEY, new ProgressGeneration(SentinelGenerations.readProgress(sentinel)));
         raiseLowerBounds(latest, changes, document.getCheckpointId());
+        RulesHold.holdIncompleteChanges(latest, changes);
         return true;
     }
 

@@ -29,11 +29,20 @@ public final class RulesDigest {
                     .filter(streamId -> streamId.equals(routing.candidateStream())
                             || routing.listServingStreams().contains(streamId))
                     .flatMap(streamId -> metadata.get(StreamRecord.TABLE.getKey(streamId)).stream())
-                    .forEach(stream -> versions.add(new RulesHold.DeployedRules(
-                            stream.rulesText(), stream.findLatestTokenPolicy().orElse(routing.tokenPolicy()))));
+                    .forEach(stream -> listTexts(stream)
+                            .forEach(text -> versions.add(new RulesHold.DeployedRules(
+                                    text, stream.findLatestTokenPolicy().orElse(routing.tokenPolicy())))));
             values.add(List.of(routing.name(), routing.tokenPolicy(), versions));
         }
         int hash = Hashing.sha256().hashBytes(Json.encode(values).toArray()).asInt();
         return rulesGeneration << Integer.SIZE | Integer.toUnsignedLong(hash);
+    }
+
+    /** Staged rules count like those of a migration, because they will serve without a further command. */
+    private static List<String> listTexts(StreamRecord stream) {
+        StreamRules.Staging staging = stream.getLatestRules().staging();
+        return staging == null
+                ? List.of(stream.rulesText())
+                : List.of(stream.rulesText(), staging.rules().text());
     }
 }

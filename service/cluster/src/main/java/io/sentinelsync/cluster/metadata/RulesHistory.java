@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revisions in ascending order, from one that a checkpoint has had to the latest. With several, a change is in
  *     progress
- * @param rollbackText the rules that the action {@code rollback} deploys, or null if there is nothing to roll back
+ * @param rollbackText the rules that the action {@code rollback} deploys, or null if there is nothing to roll back. Every
+ *     deployment replaces or removes them, also one that is staged or held and then discarded
  * @param held a deployment that waits for the action {@code confirm}
  * @param checked null until this release or a later one adds a revision. Earlier releases keep the field unchanged
  */
@@ -32,13 +33,15 @@ public record RulesHistory(
      * Rules that the stream has not applied, and why.
      *
      * @param unchecked whether the reason is not a result of the checks, so that a confirmation must not skip them
+     * @param isRollback whether the action {@code rollback} has deployed them. Releases before 0.7.0 omit it
      */
     public record HeldRules(
             String text,
             String reason,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchecked) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unchecked,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRollback) {
         public HeldRules(String text, String reason) {
-            this(text, reason, false);
+            this(text, reason, false, false);
         }
     }
 
@@ -76,7 +79,7 @@ public record RulesHistory(
     /** Starts to stage {@code rules}, whose number must be at least 2 above {@link StreamRules#getLastReservedRevision}. */
     public RulesHistory withStaging(StreamRules rules, boolean acceptsRowLoss, boolean isRollback) {
         var staging = new StreamRules.Staging(rules, acceptsRowLoss, isRollback);
-        return addRevision(copyLatest(rules, rules.revision() - 1, staging), rollbackText);
+        return addRevision(copyLatest(rules, rules.revision() - 1, staging), null);
     }
 
     /** Lets the staged deployment switch without checks, and ends its hold. */
@@ -102,9 +105,11 @@ public record RulesHistory(
     /** Discards the held deployment and the staged one, whose rows the stream then removes. */
     public RulesHistory withoutPendingDeployment() {
         StreamRules.Staging staging = getStaging();
-        return staging == null
-                ? withHeld(null)
-                : addRevision(copyLatest(staging.rules(), getLatest().getLastReservedRevision(), null), rollbackText);
+        if (staging != null) {
+            return addRevision(copyLatest(staging.rules(), getLatest().getLastReservedRevision(), null), null);
+        }
+        // Releases before 0.7.0 kept rollbackText beside a pending deployment.
+        return held == null ? this : new RulesHistory(revisions, null, null, checked);
     }
 
     /** Derives the ID from the random one of {@code staged}, so that the transitions of a rule set need no random source. */
@@ -131,8 +136,8 @@ public record RulesHistory(
                 revisions.stream().filter(rules -> rules.revision() >= oldest).toList(), rollbackText, held, checked);
     }
 
-    public RulesHistory withHeld(@Nullable HeldRules newHeld) {
-        return new RulesHistory(revisions, rollbackText, newHeld, checked);
+    public RulesHistory withHeld(HeldRules newHeld) {
+        return new RulesHistory(revisions, null, newHeld, checked);
     }
 
     public RulesHistory withoutRollback() {

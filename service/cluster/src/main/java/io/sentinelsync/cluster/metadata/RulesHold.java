@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * set serves nobody while it routes any user to rules that the operator has not deployed since.
  *
  * @param restoredGeneration the generation that the restored metadata or export had
- * @param sentinelGeneration the sentinel's generation
+ * @param sentinelGeneration the sentinel's generation, or {@code restoredGeneration} if the hold has another cause
  * @param deployments what the operator has deployed since the hold began
  */
 public record RulesHold(long restoredGeneration, long sentinelGeneration, List<DeployedRules> deployments) {
@@ -39,17 +39,27 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
         return true;
     }
 
-    /** Removes the record of {@code ruleSet} once not even a rollback can route a user to the restored rules. */
-    public static boolean removeIfObsolete(MetadataView metadata, MetadataChanges changes, String ruleSet) {
-        boolean isObsolete = metadata.get(TABLE.getKey(ruleSet))
-                .filter(hold -> metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
-                        .map(routing -> hold.allowsStreams(metadata, routing, routing.listStreams()))
-                        .orElse(true))
-                .isPresent();
-        if (isObsolete) {
-            changes.remove(TABLE.getKey(ruleSet));
+    /**
+     * Holds the rule sets that were serving two versions of their rules when the restored {@code metadata} was saved. Users have
+     * left the earlier version since, which no rules generation counts until the last of them has.
+     */
+    public static void holdIncompleteChanges(MetadataView metadata, MetadataChanges changes) {
+        for (RuleSetRecord routing : metadata.list(RuleSetRecord.TABLE)) {
+            long textCount = listRules(metadata, routing, routing.listServingStreams())
+                    .map(DeployedRules::text)
+                    .distinct()
+                    .count();
+            if (textCount > 1 && findActive(metadata, routing.name()).isEmpty()) {
+                changes.put(TABLE.getKey(routing.name()), createWithoutEvidence(metadata));
+            }
         }
-        return isObsolete;
+    }
+
+    /** Returns whether not even a rollback can route a user of {@code ruleSet} to the restored rules, so that this record can be removed. */
+    public boolean isObsolete(MetadataView metadata, String ruleSet) {
+        return metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
+                .map(routing -> allowsStreams(metadata, routing, routing.listStreams()))
+                .orElse(true);
     }
 
     /** Adds {@code deployment}, and drops the earlier ones whose text is not among {@code existingTexts}. */
@@ -63,13 +73,14 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
 
     /** Returns the cause, the effect and the remedy, for an operator. */
     public String formatMessage(String ruleSet) {
-        return """
-                Rule set %s serves nobody, because its rules may be outdated: the metadata was restored with \
-                rulesGeneration=%d, but the source has recorded rulesGeneration=%d. %s\
-                """.formatted(
+        String cause = sentinelGeneration > restoredGeneration
+                ? "the metadata was restored with rulesGeneration=%d, but the source has recorded rulesGeneration=%d"
+                        .formatted(restoredGeneration, sentinelGeneration)
+                : "the metadata was restored from the middle of a deployment";
+        return "Rule set %s serves nobody, because its rules may be outdated: %s. %s"
+                .formatted(
                         ruleSet,
-                        restoredGeneration,
-                        sentinelGeneration,
+                        cause,
                         deployments.isEmpty()
                                 ? "Remedy: deploy the current rules with their --audience and --required-claim. If the restored ones are current, run `sentinel-sync rules confirm-restore --rule-set %s`."
                                         .formatted(ruleSet)
@@ -78,13 +89,22 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
 
     /** A stream's record lists an earlier revision until a checkpoint has a later one, so that publication is awaited too. */
     private boolean allowsStreams(MetadataView metadata, RuleSetRecord routing, List<StreamId> streamIds) {
+        return listRules(metadata, routing, streamIds).allMatch(deployments::contains);
+    }
+
+    private static RulesHold createWithoutEvidence(MetadataView metadata) {
+        long generation = Generations.readFrom(metadata).rules();
+        return new RulesHold(generation, generation, List.of());
+    }
+
+    private static Stream<DeployedRules> listRules(
+            MetadataView metadata, RuleSetRecord routing, List<StreamId> streamIds) {
         return streamIds.stream()
                 .map(streamId ->
                         metadata.get(StreamRecord.TABLE.getKey(streamId)).orElseThrow())
                 .flatMap(stream -> stream.listRules().stream()
                         .map(rules -> new DeployedRules(
                                 rules.text(),
-                                stream.findTokenPolicy(rules.revision()).orElse(routing.tokenPolicy()))))
-                .allMatch(deployments::contains);
+                                stream.findTokenPolicy(rules.revision()).orElse(routing.tokenPolicy()))));
     }
 }

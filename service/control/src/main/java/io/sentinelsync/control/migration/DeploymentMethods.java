@@ -2,7 +2,6 @@ package io.sentinelsync.control.migration;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Streams;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
@@ -16,7 +15,6 @@ import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +41,7 @@ final class DeploymentMethods {
             return planNewStream(Method.FIRST_SNAPSHOT, "The rule set is new.", null, text, shardCount);
         }
         Optional<StreamRecord> existing = findReusableStream(state, request, rules);
+        TokenPolicy policy = selectPolicy(metadata, state, request, existing.isPresent());
         if (existing.isPresent()) {
             String reason =
                     "Version %d has these rules.".formatted(existing.get().version());
@@ -56,7 +55,7 @@ final class DeploymentMethods {
                     && RulesHold.findActive(metadata, name).isPresent()) {
                 reason += " The deployment routes every user to it, because the rule set is held after a restore.";
             }
-            TokenPolicy policy = selectPolicy(state, request);
+
             checkHistoryHidden(metadata, state, existing.get(), policy);
             if (!policy.equals(state.tokenPolicy())) {
                 reason += " The deployment sets %s.".formatted(policy.formatSettings());
@@ -64,7 +63,7 @@ final class DeploymentMethods {
             return new DeploymentPlan(Method.UNCHANGED, reason, null, null);
         }
         int shardCount = ShardCounts.selectCount(metadata, state, request.shardCount(), rules);
-        checkEarlierPolicy(state, readPolicyHistory(metadata, state), request, rules);
+
         DeploymentPlan plan =
                 decideMethod(metadata, state, request, rules, true).plan();
         return plan.method() != Method.MIGRATION
@@ -135,64 +134,38 @@ final class DeploymentMethods {
     }
 
     /**
-     * Returns the token policy of a deployment. A value that {@code request} omits is the current one. Throws if the rule set's
-     * versions differ in that value, because either choice can open the rules to tokens that they are not meant for.
+     * Returns the token policy of a deployment. A value that {@code request} omits is the current one. Throws if that could open
+     * the rules to tokens that they are not meant for.
+     *
+     * @param isKnown whether a version that stays has these rules already
      */
-    static TokenPolicy selectPolicy(RuleSetState state, DeployRequest request) {
-        List<TokenPolicy> choices =
-                listPolicies(state).map(request::overridePolicy).distinct().toList();
-        if (choices.size() > 1) {
-            throw state.createConflict(
-                    "has an incomplete change between %s and %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, state them in the file, or discard that change with %s."
-                            .formatted(
-                                    choices.get(0).formatSettings(),
-                                    choices.get(1).formatSettings(),
-                                    RuleSetMessages.formatCommand("abort", state.getName())));
-        }
-        return choices.get(0);
-    }
-
-    /** Returns the policies of the rule set, of a held change, and of each version that is not being deleted. */
-    private static Stream<TokenPolicy> listPolicies(RuleSetState state) {
-        Candidate candidate = state.candidate();
-        return Streams.concat(
-                Stream.of(state.tokenPolicy()),
-                Stream.ofNullable(state.getHeldPolicyChange()).map(TokenPolicyChange::requested),
-                state.listVersions().stream()
-                        .filter(stream -> candidate == null
-                                || !candidate.migration().discardsCandidate()
-                                || !stream.equals(candidate.stream()))
-                        .map(state::getDeployedPolicy));
-    }
-
-    /** Returns the stored history with the current policies, which commands and earlier releases do not record in it. */
-    TokenPolicyHistory readPolicyHistory(MetadataView metadata, RuleSetState state) {
-        TokenPolicyHistory history = TokenPolicyHistory.readFrom(metadata, state.getName());
-        String rollbackText = state.active().getHistoryOrInitial().rollbackText();
-        if (rollbackText != null) {
-            history = history.withPolicy(
-                    computeFingerprint(state.getName(), rollbackText), state.getDeployedPolicy(state.active()));
-        }
-        for (StreamRecord stream : state.listVersions()) {
-            String fingerprint = computeFingerprint(state.getName(), stream.rulesText());
-            TokenPolicy policy = getRequestedPolicy(state, stream);
-            history = stream.equals(state.active())
-                    ? history.withPolicy(fingerprint, policy)
-                    : history.withPendingPolicy(fingerprint, policy);
-        }
-        return history;
-    }
-
-    /** Throws if an option that {@code request} omits would open {@code rules} to tokens that one of their policies in {@code history} refused. */
-    void checkEarlierPolicy(RuleSetState state, TokenPolicyHistory history, DeployRequest request, SyncRules rules) {
-        for (TokenPolicy earlier : history.listPolicies(rules.getFingerprint())) {
-            TokenPolicy policy = selectPolicy(state, request);
-            if (!request.overridePolicy(earlier).includesPolicy(policy)) {
+    static TokenPolicy selectPolicy(MetadataView metadata, RuleSetState state, DeployRequest request, boolean isKnown) {
+        TokenPolicy policy = request.overridePolicy(state.tokenPolicy());
+        for (TokenPolicy other : state.listPolicies()) {
+            if (!request.overridePolicy(other).equals(policy)) {
                 throw state.createConflict(
-                        "had these rules for %s and would open them to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, or state them in the file."
+                        "has an incomplete change between %s and %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, state them in the file, or discard that change with %s."
+                                .formatted(
+                                        policy.formatSettings(),
+                                        request.overridePolicy(other).formatSettings(),
+                                        RuleSetMessages.formatCommand("abort", state.getName())));
+            }
+        }
+        boolean isRestored = RulesHold.findActive(metadata, state.getName()).isPresent();
+        TokenPolicy withDefaults = request.overridePolicy(TokenPolicy.ofAudience(state.getName()));
+        for (TokenPolicy earlier : TokenPolicyHistory.readFrom(metadata, state).listPolicies()) {
+            if (isRestored && !request.overridePolicy(earlier).equals(withDefaults)) {
+                throw state.createConflict(
+                        "is held after a restore, and its %s may be outdated, so the deployment must name its values. Remedy: pass --audience and --required-claim, or state them in the file."
+                                .formatted(state.tokenPolicy().formatSettings()));
+            }
+            if (!isKnown && !request.overridePolicy(earlier).includesPolicy(policy)) {
+                throw state.createConflict(
+                        "has had a deployment for %s and would open these rules to %s, so the deployment must name its values. Remedy: pass --audience and --required-claim, or state them in the file."
                                 .formatted(earlier.formatSettings(), policy.formatSettings()));
             }
         }
+        return policy;
     }
 
     /**
@@ -218,11 +191,6 @@ final class DeploymentMethods {
                     "was changed in place by a release before 0.6.0, whose storage nodes could send rows of the earlier rules to %s. Remedy: upgrade every node, and repeat the command."
                             .formatted(policy.formatSettings()));
         }
-    }
-
-    private static TokenPolicy getRequestedPolicy(RuleSetState state, StreamRecord stream) {
-        TokenPolicyChange held = state.getHeldPolicyChange();
-        return held != null && stream.id().equals(held.streamId()) ? held.requested() : state.getDeployedPolicy(stream);
     }
 
     private boolean hasRules(StreamRecord stream, SyncRules rules) {

@@ -28,7 +28,10 @@ public interface DeploymentPlanner {
             if (plan.holdReason() != null) {
                 return history.withoutPendingDeployment()
                         .withHeld(new RulesHistory.HeldRules(
-                                next.text(), plan.holdReason(), plan.method() == DeploymentPlan.Method.STAGED));
+                                next.text(),
+                                plan.holdReason(),
+                                plan.method() == DeploymentPlan.Method.STAGED,
+                                isRollback));
             }
             return plan.method() == DeploymentPlan.Method.STAGED
                     ? history.withStaging(next, acceptsRowLoss, isRollback)

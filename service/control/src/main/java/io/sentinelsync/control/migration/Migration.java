@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed whether the operator accepts any loss of rows
  * @param rolledBack whether the target of 0 comes from the action {@code rollback}
  * @param rollbackSeconds a lower bound on the rest of the rollback window, for the status only; null before it starts
+ * @param isRollback whether the action {@code rollback} has deployed the candidate's rules. Releases before 0.7.0 omit it
+ * @param uncompared whether {@code holdReason} is only that the active stream is lost. Releases before 0.7.0 omit it
  */
 public record Migration(
         int targetPermille,
@@ -28,13 +30,15 @@ public record Migration(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String holdReason,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rolledBack,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rollbackSeconds) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rollbackSeconds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRollback,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uncompared) {
     public static final MetadataTable<Migration> TABLE = new MetadataTable<>("migrations", Migration.class);
 
     /** Creates a migration that is neither held nor confirmed. */
     public Migration(
             int targetPermille, boolean retiresUnused, boolean paused, Pace pace, @Nullable Deployment queued) {
-        this(targetPermille, retiresUnused, paused, pace, queued, null, false, false, null);
+        this(targetPermille, retiresUnused, paused, pace, queued, null, false, false, null, false, false);
     }
 
     /**
@@ -73,19 +77,34 @@ public record Migration(
             StreamRecord stream,
             boolean manual,
             Pace pace,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRollback) {
         public Deployment(StreamRecord stream, boolean manual, Pace pace) {
-            this(stream, manual, pace, false);
+            this(stream, manual, pace, false, false);
+        }
+
+        Deployment withStream(StreamRecord newStream) {
+            return new Deployment(newStream, manual, pace, confirmed, isRollback);
         }
     }
 
     Migration withTarget(int permille, boolean retires) {
         return new Migration(
-                permille, retires, false, pace, queued, holdReason, confirmed, rolledBack && permille == 0, null);
+                permille,
+                retires,
+                false,
+                pace,
+                queued,
+                holdReason,
+                confirmed,
+                rolledBack && permille == 0,
+                null,
+                isRollback,
+                uncompared);
     }
 
     Migration withRollback() {
-        return new Migration(0, false, false, pace, queued, holdReason, confirmed, true, null);
+        return new Migration(0, false, false, pace, queued, holdReason, confirmed, true, null, isRollback, uncompared);
     }
 
     boolean discardsCandidate() {
@@ -102,7 +121,9 @@ public record Migration(
                 holdReason,
                 confirmed,
                 rolledBack,
-                rollbackSeconds);
+                rollbackSeconds,
+                isRollback,
+                uncompared);
     }
 
     Migration withPace(Pace newPace) {
@@ -115,7 +136,9 @@ public record Migration(
                 holdReason,
                 confirmed,
                 rolledBack,
-                rollbackSeconds);
+                rollbackSeconds,
+                isRollback,
+                uncompared);
     }
 
     Migration withQueued(@Nullable Deployment deployment) {
@@ -128,21 +151,53 @@ public record Migration(
                 holdReason,
                 confirmed,
                 rolledBack,
-                rollbackSeconds);
+                rollbackSeconds,
+                isRollback,
+                uncompared);
     }
 
-    Migration withHold(String reason) {
+    Migration withHold(String reason, boolean isUncompared) {
         return new Migration(
-                targetPermille, retiresUnused, paused, pace, queued, reason, false, rolledBack, rollbackSeconds);
+                targetPermille,
+                retiresUnused,
+                paused,
+                pace,
+                queued,
+                reason,
+                false,
+                rolledBack,
+                rollbackSeconds,
+                isRollback,
+                isUncompared);
     }
 
     Migration withConfirmation() {
         return new Migration(
-                targetPermille, retiresUnused, paused, pace, queued, null, true, rolledBack, rollbackSeconds);
+                targetPermille,
+                retiresUnused,
+                paused,
+                pace,
+                queued,
+                null,
+                true,
+                rolledBack,
+                rollbackSeconds,
+                isRollback,
+                false);
     }
 
     Migration withRollbackSeconds(long seconds) {
         return new Migration(
-                targetPermille, retiresUnused, paused, pace, queued, holdReason, confirmed, rolledBack, seconds);
+                targetPermille,
+                retiresUnused,
+                paused,
+                pace,
+                queued,
+                holdReason,
+                confirmed,
+                rolledBack,
+                seconds,
+                isRollback,
+                uncompared);
     }
 }

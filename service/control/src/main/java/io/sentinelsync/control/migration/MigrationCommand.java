@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
+import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.rules.RequestContext;
@@ -26,23 +27,46 @@ public record MigrationCommand(
                 && !state.active().sealRequested();
     }
 
-    /** Returns the rules that this command deploys: held ones that it confirms, or those before a change in place. */
+    /** Returns what this command deploys: held rules that it confirms, or those before a change in place. */
     @Nullable
-    String findRulesToDeploy(RuleSetState state) {
+    RequestedDeployment findRulesToDeploy(RuleSetState state) {
         RulesHistory history = state.active().getHistoryOrInitial();
+        RequestedDeployment requested = RequestedDeployment.fromState(state);
         if (history.held() != null) {
-            return "confirm".equals(action) ? history.held().text() : null;
+            return "confirm".equals(action) ? requested : null;
         }
-        return "rollback".equals(action) && state.getHeldPolicyChange() == null && history.getStaging() == null
-                ? history.rollbackText()
+        String rollbackText = history.rollbackText();
+        return "rollback".equals(action)
+                        && rollbackText != null
+                        && state.getHeldPolicyChange() == null
+                        && history.getStaging() == null
+                ? new RequestedDeployment(
+                        requested.version() + 1,
+                        new DeployedRules(rollbackText, requested.rules().tokenPolicy()),
+                        true)
                 : null;
+    }
+
+    /** Returns the rules whose token policy {@link #applyTo} may change, with that policy. */
+    @Nullable
+    DeployedRules findIdentifiedRules(RuleSetState state) {
+        TokenPolicyChange change = state.policyChange();
+        if (change != null && restoresTokenPolicy(state)) {
+            return new DeployedRules(state.active().rulesText(), getActivePolicy(state, change));
+        }
+        return "confirm".equals(action) ? RequestedDeployment.fromState(state).rules() : null;
     }
 
     /** Returns the next state, or throws MIGRATION_CONFLICT. {@code users} is for {@link #restoresTokenPolicy}. */
     RuleSetState applyTo(RuleSetState state, List<RequestContext> users) {
+        if ("rollback".equals(action) && RequestedDeployment.fromState(state).isRollback()) {
+            throw state.createConflict(
+                    "is being rolled back already, and a rollback cannot be rolled back. Remedy: wait, or cancel it with %s."
+                            .formatted(formatCommand("abort", state.getName())));
+        }
         TokenPolicyChange change = state.policyChange();
         if (change != null && restoresTokenPolicy(state)) {
-            TokenPolicy activePolicy = state.active().findLatestTokenPolicy().orElse(change.previous());
+            TokenPolicy activePolicy = getActivePolicy(state, change);
             // Users can have obtained tokens that only the new policy accepts, so the reverse change is checked too.
             // It cannot protect them if their version is being discarded, because the active one refuses them anyway.
             List<RequestContext> protectedUsers =
@@ -52,7 +76,11 @@ public record MigrationCommand(
             RuleSetState restored = reverse.holdReason() == null
                     ? state.withTokenPolicy(activePolicy, state.active().id())
                     : state.withPolicyChange(reverse);
-            return state.candidate() == null || state.isSealing() ? restored : applyToMigration(restored);
+            Candidate candidate = state.candidate();
+            // A sealed candidate that keeps its users is lost and will be rebuilt, so only its policy would be undone.
+            boolean isEnding = candidate == null
+                    || (state.isSealing() && candidate.migration().targetPermille() == 0);
+            return isEnding ? restored : applyToMigration(restored);
         }
         TokenPolicyChange held = state.getHeldPolicyChange();
         if (held != null && "confirm".equals(action)) {
@@ -60,6 +88,10 @@ public record MigrationCommand(
             return state.withoutHeldPolicyChange().withPolicyChange(held.withConfirmation());
         }
         return held != null && "abort".equals(action) ? discardHeldChange(state, held) : applyToMigration(state);
+    }
+
+    private static TokenPolicy getActivePolicy(RuleSetState state, TokenPolicyChange change) {
+        return state.active().findLatestTokenPolicy().orElse(change.previous());
     }
 
     /** Discards the rules that were deployed with {@code held} too, but lets an earlier migration continue. */
@@ -105,6 +137,12 @@ public record MigrationCommand(
                             .formatted(formatDeployCommand(state.getName())));
         }
         Candidate next = candidate.withMigration(computeMigration(candidate.migration()));
+        if (candidate.isDiscardedUnused() && next.migration().targetPermille() == 0 && !next.isDiscardedUnused()) {
+            // A token policy that was held with that version is gone, so the version would keep the previous one.
+            throw state.createConflict(
+                    "is deleting version=%d, which action=%s would keep. Remedy: wait until `status` no longer lists that version."
+                            .formatted(candidate.stream().version(), action));
+        }
         if (next.migration().targetPermille() > 0 && ("set".equals(action) || "finish".equals(action))) {
             checkMayMoveUsers(state, candidate);
         }

@@ -2,7 +2,6 @@ package io.sentinelsync.control.migration;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
@@ -181,11 +180,7 @@ public final class MigrationController implements AutoCloseable {
         MetadataView result = cluster.metadata()
                 .update((metadataView, changes) -> {
                     if (RuleSetState.findIn(metadataView, state.getName()).equals(Optional.of(state))) {
-                        next.writeTo(metadataView, changes);
-                        // A backup from before this step would return users to rules that no longer apply to them.
-                        if (!next.listServingTexts().containsAll(state.listServingTexts())) {
-                            GenerationRecord.markRulesChanged(metadataView, changes);
-                        }
+                        next.writeStep(metadataView, changes);
                     }
                 })
                 .join();

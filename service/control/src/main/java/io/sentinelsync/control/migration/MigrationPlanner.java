@@ -106,7 +106,13 @@ final class MigrationPlanner {
             }
             if (!reasons.get().isEmpty()) {
                 return state.withCandidate(candidate.withMigration(
-                        migration.withHold(RuleSetMessages.formatHold(state.getName(), reasons.get()))));
+                        migration.withHold(RuleSetMessages.formatHold(state.getName(), reasons.get()), false)));
+            }
+            if (activeHealth.isLost()
+                    && !candidate.stream().rulesText().equals(state.active().rulesText())) {
+                // The checks find no fault without the rows of the active stream, so they have not passed.
+                return state.withCandidate(candidate.withMigration(
+                        migration.withHold(RuleSetMessages.formatUncomparedHold(state, candidate), true)));
             }
             passedCheck = true;
             passedCheckForMove = distance > 0;
@@ -173,6 +179,10 @@ final class MigrationPlanner {
         Migration migration = candidate.migration();
         boolean promotes = state.promotesCandidate();
         if (!isCandidateLost) {
+            if (migration.uncompared() && migration.targetPermille() > 0) {
+                // No check has found a fault, and the rules can revoke access, so the operator decides.
+                return migration;
+            }
             if (promotes) {
                 return migration.withPace(REBUILD_PACE);
             }
@@ -186,7 +196,7 @@ final class MigrationPlanner {
         }
         Migration aborted = migration.withTarget(0, true).withPace(REBUILD_PACE);
         return promotes && migration.queued() == null
-                ? aborted.withQueued(createRebuild(candidate.stream(), migration.pace(), migration.confirmed()))
+                ? aborted.withQueued(createRebuild(candidate.stream(), migration))
                 : aborted;
     }
 
@@ -211,7 +221,8 @@ final class MigrationPlanner {
         }
         StreamRecord stream =
                 createStream(lost, staging.rules().version(), staging.rules().text());
-        return state.startMigration(new Deployment(stream, false, REBUILD_PACE, staging.acceptsRowLoss()));
+        return state.startMigration(
+                new Deployment(stream, false, REBUILD_PACE, staging.acceptsRowLoss(), staging.isRollback()));
     }
 
     /** The rebuild of a lost active stream skips the version of {@code candidate}, which would suggest that its rules are served. */
@@ -244,8 +255,13 @@ final class MigrationPlanner {
         return queued == null ? ended : ended.startMigration(queued);
     }
 
-    private Deployment createRebuild(StreamRecord lost, Migration.Pace pace, boolean isConfirmed) {
-        return new Deployment(copyRules(lost, lost.version() + 1), false, pace, isConfirmed);
+    private Deployment createRebuild(StreamRecord lost, Migration migration) {
+        return new Deployment(
+                copyRules(lost, lost.version() + 1),
+                false,
+                migration.pace(),
+                migration.confirmed(),
+                migration.isRollback());
     }
 
     /** Returns a new stream with the latest rules of {@code lost} and their token policy. */

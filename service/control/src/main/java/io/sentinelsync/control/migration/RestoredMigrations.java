@@ -49,6 +49,7 @@ final class RestoredMigrations {
                         queued.stream(),
                         deployment.manual(),
                         deployment.pace(),
-                        queued.confirmed() || deployment.confirmed()));
+                        queued.confirmed() || deployment.confirmed(),
+                        false));
     }
 }

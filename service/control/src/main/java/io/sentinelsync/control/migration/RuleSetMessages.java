@@ -119,6 +119,17 @@ public final class RuleSetMessages {
                         formatHoldRemedy(ruleSet));
     }
 
+    static String formatUncomparedHold(RuleSetState state, Candidate candidate) {
+        return "Version %d cannot be checked, because version %d has lost data. Clients wait until you decide. Remedy: %s serves version %d without the checks, and %s rebuilds the rules of version %d."
+                .formatted(
+                        candidate.stream().version(),
+                        state.active().version(),
+                        formatCommand("confirm", state.getName()),
+                        candidate.stream().version(),
+                        formatCommand("abort", state.getName()),
+                        state.active().version());
+    }
+
     static String formatCommand(String action, String ruleSet) {
         return "`rules migrate %s --rule-set %s`".formatted(action, ruleSet);
     }
@@ -179,7 +190,7 @@ public final class RuleSetMessages {
         }
         return "%s can return all users to version %d for at least %d s %s; that version is then deleted."
                 .formatted(
-                        formatCommand("rollback", name),
+                        formatCommand(migration.isRollback() ? "abort" : "rollback", name),
                         oldVersion,
                         candidate.getRollbackSeconds(),
                         candidate.permille() == RuleSetRecord.ALL_USERS_PERMILLE
@@ -217,7 +228,10 @@ public final class RuleSetMessages {
         if (after.active().version() != before.active().version()) {
             sentences.add("Started to change the rules in place to version %d."
                     .formatted(after.active().version()));
-        } else if (previous.rollbackText() != null && next.rollbackText() == null && after.candidate() == null) {
+        } else if (previous.rollbackText() != null
+                && next.rollbackText() == null
+                && after.candidate() == null
+                && !RequestedDeployment.fromState(after).isRollback()) {
             sentences.add("Version %d can no longer be rolled back."
                     .formatted(after.active().version()));
         }

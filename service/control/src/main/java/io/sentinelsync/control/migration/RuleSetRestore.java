@@ -12,6 +12,7 @@ import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
 import io.sentinelsync.core.ServiceException;
@@ -70,7 +71,7 @@ public final class RuleSetRestore {
             }
             RuleSetState state = readState(backup, name);
             List<Integer> versions =
-                    state.listVersions().stream().map(StreamRecord::version).toList();
+                    listVersions(state).stream().map(StreamRecord::version).toList();
             Integer requestedVersion = requestedVersions.get(name);
             StreamRecord stream = (requestedVersion == null
                             ? findFinalVersion(state)
@@ -102,7 +103,7 @@ public final class RuleSetRestore {
                             null,
                             Math.max(state.checkpointLowerBound(), DeletedCheckpoints.readHighestId(current)))
                     .writeTo(current, changes);
-            TokenPolicyHistory.readFrom(backup, name).writeTo(name, current, changes);
+            TokenPolicyHistory.readFrom(backup, state).writeTo(name, current, changes);
             OptionChanges.selectOptions(
                             current, name, RuleSetOptions.readFrom(backup, name).partialCheckpoints())
                     .writeTo(name, changes);
@@ -184,9 +185,27 @@ public final class RuleSetRestore {
         }
     }
 
+    /** Returns the versions that have a stream, and the staged or held one as if it had a stream too. */
+    private static List<StreamRecord> listVersions(RuleSetState state) {
+        if (state.getHeldRules() == null && state.active().getLatestRules().staging() == null) {
+            return state.listVersions();
+        }
+        RequestedDeployment requested = RequestedDeployment.fromState(state);
+        StreamRecord active = state.active();
+        return List.of(
+                active,
+                new StreamRecord(
+                                active.id(),
+                                active.ruleSet(),
+                                requested.version(),
+                                requested.rules().text(),
+                                false)
+                        .withShardCount(active.shardCount()));
+    }
+
     /** Prefers the later stream, because a queued deployment can have the number of a version that is being discarded. */
     private static Optional<StreamRecord> findVersion(RuleSetState state, int version) {
-        return state.listVersions().stream()
+        return listVersions(state).stream()
                 .filter(stream -> stream.version() == version)
                 .reduce((earlier, later) -> later);
     }
@@ -195,9 +214,13 @@ public final class RuleSetRestore {
     private static Optional<StreamRecord> findFinalVersion(RuleSetState state) {
         Candidate candidate = state.candidate();
         if (candidate == null) {
-            return Optional.of(state.active());
+            StreamRules.Staging staging = state.active().getLatestRules().staging();
+            return staging == null || state.getHeldRules() != null
+                    ? Optional.of(state.active())
+                    : findVersion(state, staging.rules().version()).filter(version -> staging.acceptsRowLoss());
         }
-        if (candidate.migration().queued() != null) {
+        if (candidate.migration().queued() != null
+                || (candidate.migration().uncompared() && !candidate.isRolledBack())) {
             return Optional.empty();
         }
         int finalPermille = state.computeFinalPermille();

@@ -10,6 +10,7 @@ import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
+import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.ServerError;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata of one rule set as an immutable value, with its transitions. */
@@ -41,6 +43,11 @@ public record RuleSetState(
         public boolean isRolledBack() {
             return migration.targetPermille() == 0
                     && (highestPermille > 0 || migration.rolledBack() || migration.retiresUnused());
+        }
+
+        /** Returns whether this version is being deleted without having had a user. */
+        boolean isDiscardedUnused() {
+            return highestPermille == 0 && migration.discardsCandidate();
         }
 
         /** Returns the least time for which the old version is kept from now or, if later, from the last user's move. */
@@ -205,6 +212,21 @@ public record RuleSetState(
         return stream.findLatestTokenPolicy().orElse(defaultPolicy);
     }
 
+    /** Returns the policies of the rule set, of the requested deployment, and of each version that is not being deleted. */
+    List<TokenPolicy> listPolicies() {
+        return Stream.concat(
+                        Stream.of(
+                                tokenPolicy,
+                                RequestedDeployment.fromState(this).rules().tokenPolicy()),
+                        listVersions().stream()
+                                .filter(stream -> candidate == null
+                                        || !candidate.migration().discardsCandidate()
+                                        || !stream.equals(candidate.stream()))
+                                .map(this::getDeployedPolicy))
+                .distinct()
+                .toList();
+    }
+
     /** Records {@link #getDeployedPolicy} in the versions that were deployed below feature level 5, so that gateways enforce it. */
     RuleSetState withDeployedPolicies() {
         return updateVersions(stream -> stream.findLatestTokenPolicy().isPresent()
@@ -294,6 +316,12 @@ public record RuleSetState(
         return new RuleSetState(tokenPolicy, active, candidate, checkpointLowerBound);
     }
 
+    /** Removes the rules and the token policy to which {@code rollback} and {@code abort} would return without a migration. */
+    RuleSetState withoutPredecessor() {
+        RuleSetState next = updateHistory(RulesHistory::withoutRollback);
+        return getHeldPolicyChange() == null ? next.withoutPolicyChange() : next;
+    }
+
     /** Removes every {@link StreamRecord#tokenPolicies}, as in a state that was stored below feature level 5. */
     RuleSetState withoutRevisionPolicies() {
         return updateVersions(stream -> stream.withTokenPolicies(revision -> Optional.empty()));
@@ -318,8 +346,7 @@ public record RuleSetState(
         Migration migration = candidate.migration();
         Deployment queued = migration.queued();
         if (queued != null) {
-            migration = migration.withQueued(
-                    new Deployment(update.apply(queued.stream()), queued.manual(), queued.pace(), queued.confirmed()));
+            migration = migration.withQueued(queued.withStream(update.apply(queued.stream())));
         }
         return next.withCandidate(
                 candidate.withStream(update.apply(candidate.stream())).withMigration(migration));
@@ -335,7 +362,9 @@ public record RuleSetState(
                 null,
                 deployment.confirmed(),
                 false,
-                null);
+                null,
+                deployment.isRollback(),
+                false);
         // From now on, the operator's commands refer to the migration.
         return updateHistory(history -> history.withoutPendingDeployment().withoutRollback())
                 .withCandidate(new Candidate(deployment.stream(), 0, 0, migration));
@@ -362,12 +391,34 @@ public record RuleSetState(
         listStreams().forEach(stream -> changes.remove(StreamRecord.TABLE.getKey(stream.id())));
     }
 
-    /** Writes the records that differ from {@code metadata}, and removes the streams that this state dropped. */
+    /** Writes this state as a step of the coordinator. */
+    void writeStep(MetadataView metadata, MetadataChanges changes) {
+        writeTo(metadata, changes);
+        RuleSetState previous = findIn(metadata, getName()).orElseThrow();
+        // A backup from before this step would return users to other rules, or let `abort` restore a final policy.
+        if (!listServingTexts().equals(previous.listServingTexts())
+                || (previous.policyChange != null && policyChange == null)
+                || !listPolicies().containsAll(previous.listPolicies())) {
+            GenerationRecord.markRulesChanged(metadata, changes);
+        }
+    }
+
+    /** Writes a state that makes no further rules available to any token. */
     void writeTo(MetadataView metadata, MetadataChanges changes) {
+        writeTo(metadata, changes, null);
+    }
+
+    /**
+     * Writes the records that differ from {@code metadata}, and removes the streams that this state dropped.
+     *
+     * @param identified what the operator's command requests; see {@link RequestedDeployment}
+     */
+    void writeTo(MetadataView metadata, MetadataChanges changes, @Nullable DeployedRules identified) {
         Optional<RuleSetState> previous = findIn(metadata, getName());
         if (previous.equals(Optional.of(this))) {
             return;
         }
+        previous.ifPresent(state -> RequestedDeployment.checkTransition(state, this, identified));
         Set<StreamRecord> previousStreams =
                 previous.map(RuleSetState::listStreams).orElse(Set.of());
         if (previous.isPresent()

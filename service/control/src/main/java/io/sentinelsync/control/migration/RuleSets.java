@@ -32,7 +32,6 @@ import io.sentinelsync.core.StreamId;
 import io.sentinelsync.rules.Diagnostic;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.StatedTokenPolicy;
-import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.rules.compiler.RulesCompiler;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.security.SecureRandom;
@@ -286,32 +285,31 @@ public final class RuleSets {
         int shardCount = existing.map(StreamRecord::shardCount)
                 .orElseGet(
                         () -> ShardCounts.selectCount(metadataView, initial.orElse(null), request.shardCount(), rules));
-        TokenPolicyHistory policyHistory = initial.map(state -> methods.readPolicyHistory(metadataView, state))
-                .orElse(TokenPolicyHistory.EMPTY);
+        TokenPolicy policy = initial.map(
+                        state -> DeploymentMethods.selectPolicy(metadataView, state, request, existing.isPresent()))
+                .orElseGet(() -> request.overridePolicy(TokenPolicy.ofAudience(name)));
         if (initial.isPresent() && existing.isEmpty()) {
-            TokenPolicy policy = initial.get().tokenPolicy();
-            // The deployment of held rules has passed this check with its options, which `confirm` does not repeat.
-            if (!isConfirmation
-                    || !policyHistory.listPolicies(rules.getFingerprint()).contains(policy)) {
-                methods.checkEarlierPolicy(initial.get(), policyHistory, request, rules);
-            }
             Decision planned = methods.decideMethod(metadataView, initial.get(), request, rules, false);
             Decision decision = isConfirmation ? planned.withConfirmation() : planned;
             if (decision.rules() != null) {
-                return changeInPlace(
-                        initial.get(),
-                        decision.plan().holdReason() == null
-                                        && decision.plan().method() == DeploymentPlan.Method.IN_PLACE
-                                ? policyHistory.withPolicy(rules.getFingerprint(), policy)
-                                : policyHistory.withPendingPolicy(rules.getFingerprint(), policy),
-                        decision,
-                        warnings,
-                        request,
-                        isRollback);
+                return changeInPlace(initial.get(), policy, decision, warnings, request, isRollback);
             }
         }
-        return deployStream(
-                name, request, connectionCount, initial, policyHistory, existing, rules, warnings, shardCount);
+        StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
+                        StreamId.generate(new SecureRandom()),
+                        name,
+                        initial.map(state -> state.getLatestVersion().version()).orElse(0) + 1,
+                        requireNonNullElse(request.rules(), ""),
+                        false)
+                .withShardCount(shardCount));
+        var deployment = new Deployment(
+                stream,
+                request.manual(),
+                Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
+                        .withOverrides(null, request.retireAfterSeconds()),
+                request.acceptRowLoss(),
+                isRollback);
+        return deployStream(name, request, initial, policy, deployment, existing.isEmpty(), warnings);
     }
 
     /**
@@ -353,7 +351,7 @@ public final class RuleSets {
 
     private DeployResult changeInPlace(
             RuleSetState initial,
-            TokenPolicyHistory policyHistory,
+            TokenPolicy policy,
             Decision decision,
             List<String> warnings,
             DeployRequest request,
@@ -363,8 +361,8 @@ public final class RuleSets {
         String name = initial.getName();
         Transition transition = updateRuleSet(
                 name,
-                policyHistory,
-                new DeployedRules(rules.text(), initial.tokenPolicy()),
+                new DeployedRules(rules.text(), policy),
+                true,
                 request.partialCheckpoints(),
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
@@ -399,41 +397,24 @@ public final class RuleSets {
                 "Deployed version=%d of ruleSet=%s. %s".formatted(version, stream.ruleSet(), message));
     }
 
-    /** Creates a stream for the rules, unless {@code existing} has them. */
+    /** Adds the stream of {@code deployment} if {@code isNewStream}, and otherwise makes it the latest version. */
     private DeployResult deployStream(
             String name,
             DeployRequest request,
-            long connectionCount,
             Optional<RuleSetState> initial,
-            TokenPolicyHistory policyHistory,
-            Optional<StreamRecord> existing,
-            SyncRules rules,
-            List<String> warnings,
-            int shardCount) {
-        String text = requireNonNullElse(request.rules(), "");
-        StreamRecord stream = existing.orElseGet(() -> new StreamRecord(
-                        StreamId.generate(new SecureRandom()),
-                        name,
-                        initial.map(state -> state.getLatestVersion().version()).orElse(0) + 1,
-                        text,
-                        false)
-                .withShardCount(shardCount));
-        var deployment = new Deployment(
-                stream,
-                request.manual(),
-                Migration.Pace.createDefault(connectionCount, request.migrationSeconds())
-                        .withOverrides(null, request.retireAfterSeconds()),
-                request.acceptRowLoss());
-        TokenPolicy policy = initial.map(state -> DeploymentMethods.selectPolicy(state, request))
-                .orElseGet(() -> request.overridePolicy(TokenPolicy.ofAudience(name)));
+            TokenPolicy policy,
+            Deployment deployment,
+            boolean isNewStream,
+            List<String> warnings) {
+        StreamRecord stream = deployment.stream();
         List<RequestContext> users = initial.filter(
                         state -> !state.tokenPolicy().equals(policy))
                 .map(state -> userSampler.apply(name))
                 .orElse(List.of());
-        TokenPolicyHistory nextHistory = policyHistory.withPendingPolicy(rules.getFingerprint(), policy);
+
         var deployed = new DeployedRules(stream.rulesText(), policy);
         Transition transition =
-                updateRuleSet(name, nextHistory, deployed, request.partialCheckpoints(), (metadataView, current) -> {
+                updateRuleSet(name, deployed, true, request.partialCheckpoints(), (metadataView, current) -> {
                     if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                         throw createConcurrentChangeError(name);
                     }
@@ -445,10 +426,10 @@ public final class RuleSets {
                     RuleSetState base = RulesHold.findActive(metadataView, name).isPresent()
                             ? RestoredMigrations.redirectMigration(current.get(), deployment)
                             : current.get();
-                    RuleSetState state =
-                            existing.isPresent() ? keepStream(base, deployment) : addDeployment(base, deployment);
+                    RuleSetState state = isNewStream ? addDeployment(base, deployment) : keepStream(base, deployment);
 
-                    return requestPolicy(state, policy, stream.id(), existing.isEmpty(), users);
+                    RuleSetState next = requestPolicy(state, policy, stream.id(), isNewStream, users);
+                    return next.equals(current.get()) ? next : next.updateHistory(RulesHistory::withoutRollback);
                 });
         RuleSetState after = transition.after();
         boolean isChanged = !after.equals(transition.before());
@@ -456,7 +437,7 @@ public final class RuleSets {
                 ? "Rule set %s: Created it with %s."
                         .formatted(name, after.tokenPolicy().formatSettings())
                 : RuleSetMessages.describeChanges(transition.before(), after);
-        if (existing.isEmpty()) {
+        if (isNewStream) {
             recordDeployment(stream, stream.version(), message);
         } else if (transition.before() != null
                 && !Objects.equals(transition.before().candidate(), after.candidate())) {
@@ -469,7 +450,7 @@ public final class RuleSets {
                 stream.id(),
                 stream.version(),
                 isChanged,
-                existing.isEmpty(),
+                isNewStream,
                 false,
                 warnings,
                 message,
@@ -483,40 +464,16 @@ public final class RuleSets {
     public CommandResult controlMigration(String name, MigrationCommand command, LongSupplier connectionCount) {
         MetadataView latest = metadata.readLatest().join();
         RuleSetState initial = getState(latest, name);
-        String rulesText = command.findRulesToDeploy(initial);
-        if (rulesText != null) {
-            if (initial.getHeldRules() == null
-                    && RulesHold.findActive(latest, name).isPresent()) {
-                throw initial.createConflict(
-                        "is held after a restore, and a rollback would serve even earlier rules. Remedy: deploy the current rules with %s."
-                                .formatted(RuleSetMessages.formatDeployCommand(name)));
-            }
-            boolean acceptsRowLoss =
-                    initial.getHeldRules() == null || !initial.getHeldRules().unchecked();
-            // The rules are planned again, because their collections can have grown.
-            DeployResult result = deployRules(
-                    latest,
-                    name,
-                    new DeployRequest(
-                            rulesText,
-                            null,
-                            null,
-                            null,
-                            false,
-                            acceptsRowLoss,
-                            command.migrationSeconds(),
-                            null,
-                            false,
-                            null),
-                    connectionCount.getAsLong(),
-                    initial.getHeldRules() == null,
-                    initial.getHeldRules() != null);
-            return new CommandResult(result.message(), result.holdReason(), result.nextStep());
+        RequestedDeployment deployment = command.findRulesToDeploy(initial);
+        if (deployment != null) {
+            return deployStoredRules(latest, initial, deployment, command, connectionCount.getAsLong());
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
-        Transition transition = updateRuleSet(name, null, null, null, (metadataView, current) -> {
+        DeployedRules identified = command.findIdentifiedRules(initial);
+        Transition transition = updateRuleSet(name, identified, false, null, (metadataView, current) -> {
             RuleSetState state = getState(metadataView, name);
-            if (!Objects.equals(state.policyChange(), initial.policyChange())) {
+            if (!Objects.equals(state.policyChange(), initial.policyChange())
+                    || !Objects.equals(command.findIdentifiedRules(state), identified)) {
                 throw createConcurrentChangeError(name);
             }
             TokenPolicyChange held = state.getHeldPolicyChange();
@@ -550,6 +507,40 @@ public final class RuleSets {
                 RuleSetMessages.describeNextStep(after));
     }
 
+    /** Runs a rollback of a change in place, or the confirmation of held rules. */
+    private CommandResult deployStoredRules(
+            MetadataView latest,
+            RuleSetState state,
+            RequestedDeployment deployment,
+            MigrationCommand command,
+            long connectionCount) {
+        String name = state.getName();
+        RulesHistory.HeldRules held = state.getHeldRules();
+        if (RulesHold.findActive(latest, name)
+                .filter(hold -> held == null || !hold.deployments().contains(deployment.rules()))
+                .isPresent()) {
+            throw state.createConflict(
+                    "is held after a restore, and action=%s would serve rules of the backup. Remedy: deploy the current rules with %s."
+                            .formatted(command.action(), RuleSetMessages.formatDeployCommand(name)));
+        }
+        TokenPolicy policy = deployment.rules().tokenPolicy();
+        // The rules are planned again, because their collections can have grown.
+        var request = new DeployRequest(
+                deployment.rules().text(),
+                null,
+                policy.audiences(),
+                Strings.nullToEmpty(policy.requiredClaim()),
+                false,
+                held == null || held.isRollback() || !held.unchecked(),
+                command.migrationSeconds(),
+                null,
+                false,
+                null);
+        DeployResult result =
+                deployRules(latest, name, request, connectionCount, deployment.isRollback(), held != null);
+        return new CommandResult(result.message(), result.holdReason(), result.nextStep());
+    }
+
     /** Ends the {@link RulesHold} of a rule set, and returns a message that names what serves again. */
     public String confirmRestore(String name) {
         MetadataView confirmed = metadata.update((metadataView, changes) -> {
@@ -576,28 +567,37 @@ public final class RuleSets {
         eventLog.recordEvent(ServerError.RULE_SET_DELETED, null, "Deleted ruleSet=%s.".formatted(name));
     }
 
-    /** Commits the result of {@code updater} together with the three preceding values, which only a deployment has. */
+    /**
+     * Commits the result of {@code updater}.
+     *
+     * @param identified what the command requests; see {@link RequestedDeployment}
+     * @param isDeployment whether {@code identified} is from a deployment, which alone can end a {@link RulesHold}
+     */
     private Transition updateRuleSet(
             String name,
-            @Nullable TokenPolicyHistory policyHistory,
-            @Nullable DeployedRules deployed,
+            @Nullable DeployedRules identified,
+            boolean isDeployment,
             @Nullable Boolean partialCheckpoints,
             BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
         var transition = new AtomicReference<Transition>();
         metadata.update((metadataView, changes) -> {
                     Optional<RuleSetState> current = RuleSetState.findIn(metadataView, name);
                     RuleSetState next = updater.apply(metadataView, current);
-                    boolean replacesHeldRules = deployed != null
-                            && RulesHold.findActive(metadataView, name).isPresent();
+                    boolean replacesHeldRules = identified != null
+                            && RulesHold.findActive(metadataView, name)
+                                    .filter(hold ->
+                                            isDeployment || hold.deployments().contains(identified))
+                                    .isPresent();
                     if (replacesHeldRules) {
-                        // A rollback would deploy restored rules, which the operator has not confirmed.
-                        next = next.updateHistory(RulesHistory::withoutRollback);
+                        // The predecessor is from the backup, and the operator has not confirmed it.
+                        next = next.withoutPredecessor();
                     }
 
-                    next.writeTo(metadataView, changes);
-                    if (policyHistory != null) {
-                        policyHistory.writeTo(name, metadataView, changes);
-                    }
+                    next.writeTo(metadataView, changes, identified);
+                    TokenPolicyHistory.readFrom(metadataView, current.orElse(next))
+                            .withPolicy(
+                                    RequestedDeployment.fromState(next).rules().tokenPolicy())
+                            .writeTo(name, metadataView, changes);
                     RuleSetOptions options = OptionChanges.selectOptions(metadataView, name, partialCheckpoints);
                     boolean changesOptions = !options.equals(RuleSetOptions.readFrom(metadataView, name));
                     if (changesOptions) {
@@ -606,7 +606,7 @@ public final class RuleSets {
                     if (replacesHeldRules || changesOptions || !current.equals(Optional.of(next))) {
                         GenerationRecord.markRulesChanged(metadataView, changes);
                     }
-                    updateHold(metadataView, changes, next, deployed);
+                    updateHold(metadataView, changes, next, isDeployment ? identified : null);
                     transition.set(new Transition(current.orElse(null), next));
                 })
                 .join();
@@ -615,15 +615,23 @@ public final class RuleSets {
 
     private static void updateHold(
             MetadataView metadataView, MetadataChanges changes, RuleSetState next, @Nullable DeployedRules deployed) {
-        if (RulesHold.removeIfObsolete(metadataView, changes, next.getName()) || deployed == null) {
+        MetadataKey<RulesHold> key = RulesHold.TABLE.getKey(next.getName());
+        RulesHold hold = metadataView.get(key).orElse(null);
+        if (hold == null) {
             return;
         }
-        Set<String> existingTexts = next.listVersions().stream()
-                .flatMap(stream -> stream.listRules().stream())
-                .map(StreamRules::text)
-                .collect(Collectors.toSet());
-        MetadataKey<RulesHold> key = RulesHold.TABLE.getKey(next.getName());
-        metadataView.get(key).ifPresent(hold -> changes.put(key, hold.withDeployment(deployed, existingTexts)));
+        if (deployed != null) {
+            Set<String> existingTexts = next.listVersions().stream()
+                    .flatMap(stream -> stream.listRules().stream())
+                    .map(StreamRules::text)
+                    .collect(Collectors.toSet());
+            hold = hold.withDeployment(deployed, existingTexts);
+        }
+        if (hold.isObsolete(metadataView.applyChanges(metadataView.getVersion(), changes), next.getName())) {
+            changes.remove(key);
+        } else {
+            changes.put(key, hold);
+        }
     }
 
     private void recordPolicyEvents(Transition transition) {

@@ -61,6 +61,6 @@ final class StagingPlanner {
                 List.of("The staging of version %d has failed, and its rows are removed. %s"
                         .formatted(staging.rules().version(), cause)));
         return state.updateHistory(history -> history.withoutPendingDeployment()
-                .withHeld(new RulesHistory.HeldRules(staging.rules().text(), reason, true)));
+                .withHeld(new RulesHistory.HeldRules(staging.rules().text(), reason, true, staging.isRollback())));
     }
 }

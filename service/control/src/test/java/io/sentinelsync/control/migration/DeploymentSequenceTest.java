@@ -129,7 +129,7 @@ class DeploymentSequenceTest {
     void doesNotOpenPreviousRulesToAudienceOfEndedMigration() {
         deployRules("restricted", "north", "contractors");
         runSeconds(100);
-        deployRules("later");
+        deployRules("later", "north", "contractors");
         runSeconds(100);
         assertThat(getState().candidate()).isNull();
 
@@ -170,15 +170,14 @@ class DeploymentSequenceTest {
     }
 
     @Test
-    void opensPreviousRulesToAudienceOfTheirLastActivation() {
-        for (String column : List.of("restricted", "good", "later")) {
-            deployRules(column, "north", "contractors");
-            runSeconds(100);
+    void doesNotOpenEditedRulesToAnAudienceThatWasAddedAnyTimeBefore() {
+        for (int index = 0; index < 110; index++) {
+            deployRules("restricted" + index, "north", "contractors");
+            runSeconds(80);
         }
 
-        deployRules("good");
-
-        assertThat(listVersionsOpenTo("contractors")).containsExactly(4, 5);
+        assertThatThrownBy(() -> deployRules("good_edited")).hasMessageContaining("must name its values");
+        assertThat(deployRules("restricted109").changed()).isFalse();
     }
 
     @Test
@@ -602,7 +601,7 @@ class DeploymentSequenceTest {
     void keepsAudienceRemovedThatWasRemovedDuringAMigration(String nextStep) {
         deployRules("good", "north", "partner");
         holdReasons = List.of("A table is empty.");
-        deployRules("second");
+        deployRules("second", "north", "partner");
         runSeconds(1);
         deployRules("second", "north");
 

@@ -13,7 +13,6 @@ import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which rules and version number the rebuild has if a stream is lost while a deployment is staged or held. */
 class LossDuringStagingTest {
@@ -28,8 +27,13 @@ class LossDuringStagingTest {
     }
 
     @Test
-    void rebuildsTheStagedRulesUnderTheirVersion() {
-        assertRebuilt(rebuildStream(getState(), List.of()), "large", 2);
+    void rebuildsTheStagedRulesUnderTheirVersionOnceConfirmed() {
+        assertRebuilt(rebuildStream(applyToHeldRebuild("confirm"), List.of()), "large", 2);
+    }
+
+    @Test
+    void rebuildsTheServedRulesIfTheHeldRebuildIsAborted() {
+        assertRebuilt(rebuildStream(applyToHeldRebuild("abort"), List.of()), "first", 3);
     }
 
     @Test
@@ -38,9 +42,6 @@ class LossDuringStagingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "StreamComparison has no rows to compare while the active stream lacks a log.",
-            withExceptions = AssertionError.class)
     void publishesNoUncheckedRulesAfterTheLossOfALog() {
         StreamId lostId = getState().active().id();
 
@@ -71,6 +72,13 @@ class LossDuringStagingTest {
         deployRules("typo");
 
         assertRebuilt(rebuildStream(getState(), List.of()), "first", 3);
+    }
+
+    private RuleSetState applyToHeldRebuild(String action) {
+        RuleSetState held = rebuildStream(getState(), List.of());
+        assertThat(held.getHoldReason()).contains("Version 2 cannot be checked");
+        assertThat(held.candidate().highestPermille()).isZero();
+        return new MigrationCommand(action, null, null).applyTo(held, List.of());
     }
 
     private static void assertRebuilt(RuleSetState state, String expectedColumn, int expectedVersion) {

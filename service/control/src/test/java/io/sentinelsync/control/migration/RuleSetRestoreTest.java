@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
+import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.StreamId;
@@ -60,7 +61,7 @@ class RuleSetRestoreTest {
                         new StreamRecord(new StreamId(8), "field", 2, RULES.replace("title", "note"), false),
                         false,
                         new Migration.Pace(10, 5)))
-                .writeTo(earlier, records);
+                .writeTo(earlier, records, new DeployedRules(RULES.replace("title", "note"), POLICY));
         MetadataView withUnusedCandidate = earlier.applyChanges(2, records);
 
         for (MetadataView current : List.of(earlier, withUnusedCandidate)) {

@@ -12,6 +12,7 @@ import java.util.Map;
 /** Stages the rules that contain the column {@code large}, plans other changes in place, and holds the rules with the column {@code typo}. */
 final class ScriptedPlanner implements DeploymentPlanner {
     final List<String> checkedDatabases = new ArrayList<>();
+    boolean canStage = true;
 
     @Override
     public void checkOtherDatabase(String otherDatabase) {
@@ -22,6 +23,9 @@ final class ScriptedPlanner implements DeploymentPlanner {
     public Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
         StreamRules latest = active.getLatestRules();
         boolean isStaged = rulesText.contains("large");
+        if (isStaged && !canStage) {
+            return new Decision(new DeploymentPlan(Method.MIGRATION, "", null, null), null);
+        }
         return new Decision(
                 new DeploymentPlan(
                         isStaged ? Method.STAGED : Method.IN_PLACE,

@@ -84,8 +84,8 @@ class StagingCommandTest {
                 () -> deployRules("first", null, false).message(),
                 () -> deployRules("typo", null, false).message(),
                 () -> deployRules("first", List.of("north", "mobile"), false).message(),
-                () -> deployRules("second", null, false).message(),
-                () -> deployRules("third", null, true).message())) {
+                () -> deployRules("second", List.of("north", "mobile"), false).message(),
+                () -> deployRules("third", List.of("north", "mobile"), true).message())) {
             deployRules("large", List.copyOf(getState().tokenPolicy().audiences()), false);
             int stagedRevision = getLatest().staging().rules().revision();
 

@@ -14,11 +14,13 @@ import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.cluster.metadata.StreamRules;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelGenerations;
@@ -33,6 +35,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -85,6 +88,32 @@ class GenerationGuardTest {
         assertThat(restored.findRefusalCode("north")).isNull();
         assertThat(restored.getLowerBound()).isEqualTo(lostId);
         assertThat(restored.writeBump().getCheckpointId()).isGreaterThan(restored.getLowerBound());
+    }
+
+    @Test
+    void holdsOnlyRuleSetWhoseBackupIsFromTheMiddleOfAChange() {
+        original.metadata.update((metadataView, changes) -> {
+            StreamId id = metadataView
+                    .get(RuleSetRecord.TABLE.getKey("north"))
+                    .orElseThrow()
+                    .activeStream();
+            StreamRecord stream =
+                    metadataView.get(StreamRecord.TABLE.getKey(id)).orElseThrow();
+            var next = new StreamRules(new StreamId(9), 1, 2, "later rules", Map.of());
+            changes.put(
+                    StreamRecord.TABLE.getKey(id),
+                    stream.withHistory(stream.getHistoryOrInitial().withRevision(next, false)));
+        });
+        backup = original.metadata.getView();
+        original.metadata.update(ProgressGeneration::incrementGeneration);
+        original.writeBump();
+        Node restored = startFromBackup();
+
+        restored.guard.refreshState();
+        restored.guard.refreshState();
+
+        assertThat(restored.findRefusalCode("north")).isEqualTo("RULES_OUTDATED");
+        assertThat(restored.findRefusalCode("south")).isNull();
     }
 
     @Test

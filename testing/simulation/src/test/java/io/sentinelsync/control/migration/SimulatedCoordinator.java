@@ -3,6 +3,7 @@ package io.sentinelsync.control.migration;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import java.util.List;
@@ -34,13 +35,14 @@ public final class SimulatedCoordinator {
             Supplier<StreamRecord> stream,
             boolean isManual,
             Migration.Pace pace) {
-        updateState(metadata, changes, state -> {
-            if (state.candidate() != null) {
-                return state;
-            }
-            planner = createPlanner();
-            return state.startMigration(new Migration.Deployment(stream.get(), isManual, pace));
-        });
+        RuleSetState.findIn(metadata, ruleSet)
+                .filter(state -> state.candidate() == null)
+                .ifPresent(state -> {
+                    planner = createPlanner();
+                    StreamRecord candidate = stream.get();
+                    state.startMigration(new Migration.Deployment(candidate, isManual, pace))
+                            .writeTo(metadata, changes, new DeployedRules(candidate.rulesText(), state.tokenPolicy()));
+                });
     }
 
     public void applyCommand(MetadataView metadata, MetadataChanges changes, MigrationCommand command) {
@@ -65,13 +67,8 @@ public final class SimulatedCoordinator {
     }
 
     private void updateState(MetadataView metadata, MetadataChanges changes, UnaryOperator<RuleSetState> transition) {
-        RuleSetState.findIn(metadata, ruleSet).ifPresent(state -> {
-            RuleSetState next = transition.apply(state);
-            next.writeTo(metadata, changes);
-            if (!next.listServingTexts().containsAll(state.listServingTexts())) {
-                GenerationRecord.markRulesChanged(metadata, changes);
-            }
-        });
+        RuleSetState.findIn(metadata, ruleSet)
+                .ifPresent(state -> transition.apply(state).writeStep(metadata, changes));
     }
 
     private static MigrationPlanner createPlanner() {
