@@ -5,7 +5,7 @@ confirmation. With 100 collections and twelve streams, 20 edits a second caused 
 [a rename could hide a `$out`](../bugs/source/bug-rename-after-out.md).
 
 **Decision.** Streams register an expectation, and the sentinel writer checks all of them before the bump: keys first, then the listing and the shard count. The bump is also the barrier
-that reveals a reinserted key. Invariant I13 states the order, and `RoundTracker` has the argument.
+that reveals a reinserted key. Invariant I13 states the order, and `RoundTracker` has the argument. Since release 0.7, [a further round follows the bump](check-after-bump.md).
 
 ## Options
 

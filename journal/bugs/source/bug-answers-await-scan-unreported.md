@@ -9,6 +9,6 @@ Found by an independent model tester.
 **Fix.** The wait is necessary, and now applies to every leader. After `stall_timeout` the stream is `stalled` with `COLLECTION_SCAN_PENDING`, which names the collection.
 That stall stops no checkpoint. The scan still obeys `scan_bytes_per_second`, with which the operator protects the source.
 
-**Test.** `UnreportedChangeTest.reportsScanThatDelaysAnswersAndKeepsPublishing`. Without `findScanStall` it fails for all ten seeds, at the missing stall.
+**Test.** `UnreportedChangeTest.reportsScanThatDelaysCheckpoints`. Without `findScanStall` it fails for all ten seeds, at the missing stall.
 
 **Cost.** As during any stall, a change of rules in place is refused.

@@ -33,7 +33,7 @@ public enum ReplicatorError implements ErrorCode {
     COLLECTION_REPLACED,
     /** The scrubber found a row that differs from the source although no event reported a change. The stream re-snapshots that collection. */
     SCRUB_FOUND_DIFFERENCE,
-    /** Checkpoint requests wait for a scan that excludes changes without events. Checkpoints continue. */
+    /** Checkpoints wait for a scan that excludes changes without events. */
     COLLECTION_SCAN_PENDING,
     /** The stream postpones the scan of a dropped collection, which may be being loaded again. */
     RELOAD_PENDING,

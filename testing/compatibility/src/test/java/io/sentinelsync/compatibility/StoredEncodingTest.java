@@ -288,7 +288,8 @@ class StoredEncodingTest {
                         StoredCheckpoints.toIndexChange(new CheckpointRecord(2, 3, 4))
                                 .toString(),
                         new StoredCheckpoints.Bounds(6, 5).toIndexChange().toString(),
-                        StoredCheckpoints.encodeRequiredCheck(9).toString(),
+                        // Only release 0.6 writes and reads this record. Its key stays reserved.
+                        new IndexChange(IndexKeys.REQUIRED_CHECK, Bytes.wrap(new byte[] {1, 9})).toString(),
                         IndexRecords.encodeRows(rows).toString(),
                         Json.encode(readiness).toUtf8(),
                         Json.encode(new RetainedCheckpoint(new StreamId(13), 5)).toUtf8()));

@@ -10,7 +10,8 @@ enum Defect {
     ROUND_IS_NOT_ORDERED,
     ROUND_SURVIVES_RECONNECTION,
     UNSOUND_EXPECTATION_IS_ACCEPTED,
-    UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS,
+    /** A round reads the source as of the start of the previous one, so no check follows the bump between them. */
+    CHECK_PRECEDES_BUMP,
     DAMAGE_IS_CONFIRMED_BY_STALE_READ,
     HEAD_IS_READ_FROM_FOLLOWER,
     GATEWAY_IGNORES_HOLD,
@@ -57,7 +58,7 @@ enum Defect {
     boolean needsUnreportedChanges() {
         return this == ANSWER_WITHOUT_CATALOG_CHECK
                 || this == CHECK_IGNORES_REFERENCE_KEYS
-                || this == UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS;
+                || this == CHECK_PRECEDES_BUMP;
     }
 
     boolean needsClients() {

@@ -25,6 +25,9 @@ final class FenceCommands {
 
     /** Fences the stream, and lets it reach that fence. */
     StreamFence addFence() {
+        // A bump whose round is still running could otherwise pass the fence before the stream knows it.
+        simulation.dropsStamps = true;
+        loop.runFor(Duration.ofSeconds(1));
         replaceFence();
         loop.runFor(Duration.ofSeconds(1));
         simulation.sendStamp(new Stamp.CheckpointRequest("other", 1, loop.getNanos()));

@@ -90,13 +90,16 @@ class FencedStreamTest extends ScenarioTestBase {
     }
 
     @Test
-    void publishesWithoutCheckUnderLeaderThatStartsAboveFence() {
+    void publishesAfterCheckUnderLeaderThatStartsAboveFence() {
         assertFirstCheckpointEqualsSource(fences.addFence());
         failChecks();
         stream.getLeader().crashLeader();
         stream.electLeader();
 
         source.putDocument(ORDERS, 0, SECOND_OWNER, false);
+        loop.runFor(Duration.ofSeconds(5));
+        assertThat(stream.checker.hasConverged()).isFalse();
+        source.beforeCheck = () -> {};
         loop.runFor(Duration.ofSeconds(5));
 
         assertThat(stream.checker.hasConverged()).isTrue();

@@ -33,6 +33,8 @@ final class ModelRounds {
 
     int roundCount;
 
+    private ModelSource.Commit previousStartState;
+
     ModelRounds(Simulation simulation) {
         this.simulation = simulation;
         loop = simulation.loop;
@@ -47,6 +49,10 @@ final class ModelRounds {
         boolean isDeposed = source.frozenReadState != null || (source.maxReadLagCommits > 0 && loop.drawChance(0.1));
         Object connection = isDeposed ? DEPOSED_CONNECTION : source.getConnectionGeneration();
         ModelSource.Commit staleState = isDeposed ? source.drawRecentCommit(source.maxReadLagCommits) : null;
+        if (simulation.defect == Defect.CHECK_PRECEDES_BUMP && !isDeposed) {
+            staleState = previousStartState;
+        }
+        previousStartState = source.getLastCommit();
         return runner.startRound(request, new Reads(staleState), connection).thenApply(round -> {
             afterRound.run();
             return round;

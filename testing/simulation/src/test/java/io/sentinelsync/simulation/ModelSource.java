@@ -270,6 +270,13 @@ final class ModelSource {
         getLastCommit().dataEvent = null;
     }
 
+    /** Gives {@code collection} the identity and documents that it had at {@code earlier} with no event, as the reversal of a rename does. */
+    void reverseRename(String collection, Commit earlier) {
+        Commit commit = appendCommit();
+        commit.collections = new TreeMap<>(commit.collections);
+        commit.collections.put(collection, earlier.collections.get(collection));
+    }
+
     /** Removes every document of {@code collection} with no event, and keeps its identity. */
     void truncateCollection(String collection) {
         Commit commit = appendCommit();

@@ -43,6 +43,7 @@ class OutdatedRejectionTest extends ScenarioTestBase {
                 .filter(id -> id % 2 == 0)
                 .boxed()
                 .toList();
+        stream.checker.unreportedChanges.exemptsAllChanges = true;
         for (int id : rejectedIds) {
             // The earlier release has consumed this write's event, and stored the rejection instead of its row.
             source.putDocument(ORDERS, id, FIRST_OWNER, false);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.sentinelsync.source.CollectionFilter;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,10 +35,10 @@ class RandomRoundTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ROUND_IS_NOT_ORDERED", "UNSOUND_EXPECTATION_IS_ACCEPTED"})
+    @EnumSource(names = {"CHECK_PRECEDES_BUMP", "ROUND_IS_NOT_ORDERED", "UNSOUND_EXPECTATION_IS_ACCEPTED"})
     void findsIntroducedDefect(Defect defect) {
         assertThat(findFailures(LongStream.rangeClosed(1, SEEDS_PER_DEFECT), defect, true)
-                        .filter(failure -> failure.matches("seed=.*P3: .* lacks the unreported change .*"))
+                        .filter(failure -> failure.matches("seed=.*P2: .*"))
                         .findFirst())
                 .isPresent();
     }
@@ -81,6 +82,8 @@ class RandomRoundTest {
                             CollectionFilter.of(COLLECTIONS, List.of()))));
             for (int burst = 0; burst < BURST_COUNT; burst++) {
                 String collection = loop.drawElement(COLLECTIONS);
+                // The writer then keeps an earlier expectation.
+                simulation.dropsRegistrations = loop.drawChance(0.3);
                 for (int count = loop.getRandom().nextInt(1, 6); count > 0; count--) {
                     writeDocument(collection);
                 }
@@ -97,6 +100,7 @@ class RandomRoundTest {
                 // Two lost scan requests in a row would outlast the time that the checker allows for a detection.
                 simulation.messageFaultProbability = 0;
                 simulation.awaitConvergence();
+                source.beforeCheck = () -> {};
             }
         }
 
@@ -112,6 +116,7 @@ class RandomRoundTest {
                         request.run();
                     },
                     () -> renameOver(collection),
+                    () -> renameOverBeforeLaterRead(collection),
                     () -> simulation.moveCollectionSilently(collection, null));
             loop.drawElement(steps).run();
         }
@@ -123,6 +128,15 @@ class RandomRoundTest {
             } else {
                 source.putDocument(collection, id, 1, false);
             }
+        }
+
+        private void renameOverBeforeLaterRead(String collection) {
+            var remainingReadCount = new AtomicInteger(loop.getRandom().nextInt(1, 7));
+            source.beforeCheck = () -> {
+                if (remainingReadCount.decrementAndGet() == 0) {
+                    renameOver(collection);
+                }
+            };
         }
 
         /** The renamed collection is from outside the rules, so the stream has had no event of it. */

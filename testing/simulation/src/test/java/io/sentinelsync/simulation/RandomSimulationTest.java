@@ -25,9 +25,9 @@ class RandomSimulationTest {
     private static final Map<Defect, String> VIOLATED_PROMISES = ImmutableMap.<Defect, String>builder()
             .put(Defect.REQUEST_JOINS_BUMP_IN_FLIGHT, "P3: the answer .* precedes the write .*")
             .put(Defect.ANSWER_ON_ACKNOWLEDGEMENT, "P3: .* before the stream has reached it")
-            .put(Defect.ANSWER_WITHOUT_CATALOG_CHECK, "P3: .* lacks the unreported change .*")
-            .put(Defect.CHECK_IGNORES_REFERENCE_KEYS, "P3: .* lacks the unreported change .*")
-            .put(Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS, "P2: .*")
+            .put(Defect.ANSWER_WITHOUT_CATALOG_CHECK, "P2: .*")
+            .put(Defect.CHECK_IGNORES_REFERENCE_KEYS, "P2: .*")
+            .put(Defect.CHECK_PRECEDES_BUMP, "P2: .*")
             .put(Defect.DAMAGE_IS_CONFIRMED_BY_STALE_READ, "P5: .* has no cause")
             .put(Defect.HEAD_IS_READ_FROM_FOLLOWER, "P4: a client receives .*")
             .put(Defect.COMMON_CHECKPOINT_IGNORES_REVISION, "P2: the common checkpointId.*")
@@ -55,12 +55,8 @@ class RandomSimulationTest {
             Defect.SPOOL_KEEPS_FIRST_RULES, "P5: .* has no cause",
             // A repeated insert starts a rescan, during which ChangeCountChecker skips its comparison.
             Defect.EVENT_APPLIED_TWICE, "P5: .* has no cause",
-            // The check at the end of a snapshot misses the truncation too.
-            Defect.CHECK_IGNORES_REFERENCE_KEYS, "P2: .*",
             // The worker's rows can be in a bucket whose rules do not select them.
-            Defect.WORKER_KEEPS_FIRST_RULES, "I11: .*",
-            // This defect disables the probes too, so a truncation that no request follows is never found.
-            Defect.ANSWER_WITHOUT_CATALOG_CHECK, "P2: .*");
+            Defect.WORKER_KEEPS_FIRST_RULES, "I11: .*");
 
     private record Failure(long seed, Throwable cause) {}
 

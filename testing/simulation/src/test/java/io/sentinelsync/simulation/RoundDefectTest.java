@@ -6,27 +6,33 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Shows that the interleavings of {@link RoundTest} end in an early answer if one of the rounds' rules is removed. */
+/** Shows that the interleavings of {@link RoundTest} end in a checkpoint that the source never had if one of the rounds' rules is removed. */
 class RoundDefectTest {
     @Test
+    void detectsCheckThatPrecedesBump() {
+        assertWrongCheckpoint(Defect.CHECK_PRECEDES_BUMP, RoundTest::publishesNoOutBetweenRoundAndItsBump);
+    }
+
+    @Test
     void detectsAcceptanceOfEarlierExpectation() {
-        assertEarlyAnswer(
+        assertWrongCheckpoint(
                 Defect.UNSOUND_EXPECTATION_IS_ACCEPTED,
-                RoundTest::answersAfterInsertIntoEmptyCollectionAndOutThatPrecedeRegistration);
+                test -> test.answersAfterInsertIntoEmptyCollectionAndOutThatPrecedeRegistration(true));
     }
 
     @Test
     void detectsListingThatPrecedesKeyQuery() {
-        assertEarlyAnswer(Defect.ROUND_IS_NOT_ORDERED, test -> test.answersAfterOutAndRenameBeforeRead(1));
+        assertWrongCheckpoint(Defect.ROUND_IS_NOT_ORDERED, test -> test.answersAfterOutAndRenameBeforeRead(4));
     }
 
     @Test
     void detectsBumpThatListsRoundOfEarlierConnection() {
-        assertEarlyAnswer(
-                Defect.ROUND_SURVIVES_RECONNECTION, RoundTest::answersAfterOutIfRestoreUndoesInsertThatRoundHasRead);
+        assertWrongCheckpoint(
+                Defect.ROUND_SURVIVES_RECONNECTION,
+                test -> test.answersAfterOutIfRestoreUndoesInsertThatRoundHasRead(true));
     }
 
-    private static void assertEarlyAnswer(Defect defect, Consumer<RoundTest> scenario) {
+    private static void assertWrongCheckpoint(Defect defect, Consumer<RoundTest> scenario) {
         assertThat(ScenarioTestBase.listSeeds().mapToObj(seed -> {
                     var test = new RoundTest(seed);
                     test.completeFirstSnapshot();
@@ -38,6 +44,6 @@ class RoundDefectTest {
                 }))
                 .anySatisfy(failure -> assertThat(failure)
                         .isInstanceOf(PromiseChecker.Violation.class)
-                        .hasMessageStartingWith("P3"));
+                        .hasMessageStartingWith("P2"));
     }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Interleavings of changes without events with the rounds before bumps (I13). The checker rejects every early answer. */
+/** Interleavings of changes without events with the rounds before bumps (I13). The checker rejects every early answer and every mixed checkpoint. */
 @ParameterizedClass(name = "seed={0}")
 @MethodSource("listSeeds")
 class RoundTest extends ScenarioTestBase {
@@ -45,7 +45,7 @@ class RoundTest extends ScenarioTestBase {
     }
 
     @Test
-    void answersAllStreamsAfterOneRoundAndOneBump() {
+    void answersAllStreamsWithOneFurtherRoundEach() {
         ModelStream second = simulation.addStream(FIRST_OWNER);
         assertConvergesWithoutResnapshot();
         int checkCount = countChecks();
@@ -53,25 +53,26 @@ class RoundTest extends ScenarioTestBase {
 
         long nonce = stream.requestCheckpoint();
         second.checker.recordRequest(nonce);
-        simulation.dropsStamps = true;
+        simulation.dropsBarriers = true;
 
         assertThat(loop.runUntil(
                         () -> stream.checker.isAnswered(nonce) && second.checker.isAnswered(nonce),
                         Duration.ofSeconds(1)))
                 .isTrue();
-        assertThat(rounds.roundCount).isEqualTo(roundCount + 1);
+        assertThat(rounds.roundCount).isBetween(roundCount + 2, roundCount + 3);
         assertThat(countChecks()).isEqualTo(checkCount);
     }
 
     @Test
-    void runsNoRoundWithoutRequests() {
+    void runsOneRoundForEachKeepaliveWithoutRequests() {
         int roundCount = rounds.roundCount;
 
         putDocuments(PARTS, 0, 20);
         loop.runFor(Duration.ofSeconds(30));
 
         assertThat(stream.checker.hasConverged()).isTrue();
-        assertThat(rounds.roundCount).isEqualTo(roundCount);
+        // The writes take up to two more.
+        assertThat(rounds.roundCount - roundCount).isBetween(1, 32);
     }
 
     @ParameterizedTest
@@ -181,10 +182,12 @@ class RoundTest extends ScenarioTestBase {
         assertAnswerEqualsSource();
     }
 
-    @Test
-    void answersAfterInsertIntoEmptyCollectionAndOutThatPrecedeRegistration() {
+    @ParameterizedTest(name = "dropsRegistrations={0}")
+    @ValueSource(booleans = {false, true})
+    void answersAfterInsertIntoEmptyCollectionAndOutThatPrecedeRegistration(boolean dropsRegistrations) {
         IntStream.range(0, 10).forEach(id -> source.deleteDocument(PARTS, id));
         assertConvergesWithoutResnapshot();
+        simulation.dropsRegistrations = dropsRegistrations;
         source.holdsCursors = true;
         putDocuments(PARTS, 0, 10);
         simulation.truncateCollection(PARTS);
@@ -193,9 +196,9 @@ class RoundTest extends ScenarioTestBase {
         assertAnswerEqualsSource();
     }
 
-    /** The round's first read is the key query, and its second the listing. The renamed collection has the reference key. */
+    /** The rounds before and after the bump each have two key queries and then a listing. The renamed collection has the reference key. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void answersAfterOutAndRenameBeforeRead(int readNumber) {
         source.beforePoll = RoundTest::failRead;
         loop.scheduleTask(Duration.ofMillis(500), () -> source.beforePoll = () -> {});
@@ -212,22 +215,123 @@ class RoundTest extends ScenarioTestBase {
         assertAnswerEqualsSource();
     }
 
-    @Test
-    void answersAfterOutIfRestoreUndoesInsertThatRoundHasRead() {
+    @ParameterizedTest(name = "followsBump={0}")
+    @ValueSource(booleans = {false, true})
+    void answersAfterOutIfRestoreUndoesInsertThatRoundHasRead(boolean followsBump) {
         simulation.truncateCollection(PARTS);
-        ModelSource.Commit backup = source.getLastCommit();
-        source.holdsCursors = true;
-        source.beforeCheck = () -> {
-            source.beforeCheck = () -> {};
+        Runnable insertAndRestore = () -> {
+            ModelSource.Commit backup = source.getLastCommit();
+            source.holdsCursors = true;
             putDocuments(PARTS, 0, 10);
+            rounds.afterRound = () -> {
+                rounds.afterRound = () -> {};
+                source.restoreBackup(backup);
+                source.holdsCursors = false;
+            };
         };
-        rounds.afterRound = () -> {
-            rounds.afterRound = () -> {};
-            source.restoreBackup(backup);
-            source.holdsCursors = false;
-        };
+        runBeforeRead(followsBump ? 4 : 1, insertAndRestore);
+        // A write directly before the bump makes the stream log that bump's checkpoint.
+        runBeforeCheckedBump(() -> putDocuments(ORDERS, 0, 1));
 
         assertAnswerEqualsSource();
+    }
+
+    @Test
+    void publishesNoOutBetweenRoundAndItsBump() {
+        runBeforeCheckedBump(this::truncatePartsAndWriteOrder);
+
+        stream.requestCheckpoint();
+
+        assertRescansWithoutRequest();
+    }
+
+    /** The former primary still has the reference key. */
+    @Test
+    void publishesNoOutThatRoundsMissOnFormerPrimary() {
+        source.frozenReadState = source.getLastCommit();
+        truncatePartsAndWriteOrder();
+        loop.runFor(Duration.ofSeconds(2));
+        assertThat(listNewOperations()).isNotEmpty();
+
+        source.frozenReadState = null;
+
+        assertRescansWithoutRequest();
+    }
+
+    /** The duplicate has the nonce of a bump whose round has succeeded. */
+    @ParameterizedTest(name = "isRoundRequest={0}")
+    @ValueSource(booleans = {false, true})
+    void publishesNoOutThatPrecedesDuplicateOfBump(boolean isRoundRequest) {
+        stream.requestCheckpoint();
+        simulation.runUntil(() -> source.getLastCommit().isSentinelWrite
+                && readSentinel().requests().stream().anyMatch(request -> request.isRoundRequest() == isRoundRequest));
+        ModelSource.Commit bump = source.getLastCommit();
+        // The truncation follows the listing, which can run beside the bump.
+        source.holdsCursors = true;
+        simulation.runUntil(() -> simulation.lastReport.counter()
+                == SentinelDocument.parseId(bump.sentinel).counter());
+
+        truncatePartsAndWriteOrder();
+        source.repeatLastBump();
+        source.holdsCursors = false;
+
+        assertRescansWithoutRequest();
+    }
+
+    /** Another writer's bump precedes the insert that the round reads, so it is not the round's barrier. */
+    @Test
+    void publishesNoOutAtBumpOfOtherWriterThatPrecedesLookup() {
+        truncatePartsAndWriteOrder();
+        runBeforeRead(1, () -> {
+            source.repeatLastBump();
+            source.getLastCommit().deliveryTime = Duration.ofMillis(100);
+            putDocuments(PARTS, 0, 1);
+            source.getLastCommit().deliveryTime = Duration.ofSeconds(1);
+            putDocuments(PARTS, 1, 10);
+        });
+
+        assertRescansWithoutRequest();
+    }
+
+    @Test
+    void usesRoundsAgainAfterOwnCheck() {
+        simulation.dropsReports = true;
+        assertAnswerEqualsSource();
+        simulation.dropsReports = false;
+        loop.runFor(Duration.ofSeconds(2));
+        int checkCount = countChecks();
+
+        putDocuments(PARTS, 0, 1);
+        simulation.awaitConvergenceWithoutRequest();
+
+        assertThat(countChecks()).isEqualTo(checkCount);
+    }
+
+    private void assertRescansWithoutRequest() {
+        simulation.awaitConvergenceWithoutRequest();
+        assertThat(stream.events.get(0).code()).isEqualTo(ReplicatorError.COLLECTION_REPLACED.name());
+    }
+
+    private void truncatePartsAndWriteOrder() {
+        simulation.truncateCollection(PARTS);
+        putDocuments(ORDERS, 0, 1);
+    }
+
+    private void runBeforeCheckedBump(Runnable action) {
+        writerStore.checkedBumpSender = bump -> loop.sendMessage(() -> {
+            writerStore.checkedBumpSender = loop::sendMessage;
+            action.run();
+            bump.run();
+        });
+    }
+
+    private void runBeforeRead(int readNumber, Runnable action) {
+        var readCount = new AtomicInteger();
+        source.beforeCheck = () -> {
+            if (readCount.incrementAndGet() == readNumber) {
+                action.run();
+            }
+        };
     }
 
     private void waitForReportOfReplacement() {

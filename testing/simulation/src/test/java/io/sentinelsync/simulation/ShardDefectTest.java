@@ -40,7 +40,7 @@ class ShardDefectTest {
     void findsAnswerOfFirstShardAlone() {
         assertFindsDefect(
                 Defect.FIRST_SHARD_ANSWERS_ALONE,
-                ShardScenarioTest::answersNoRequestBeforeShardWithKeysHasNoticedTruncation,
+                ShardScenarioTest::answersNoRequestAtBumpThatPrecedesScanOfOneShard,
                 "P3: .* lacks the unreported change .*");
     }
 

@@ -57,17 +57,26 @@ class ShardScenarioTest {
         loop.coroutines.cancelCoroutines();
     }
 
-    @Test
-    void propagatesWriteOfOneShardWhileOthersAreIdle() {
+    @ParameterizedTest(name = "hasSilentChanges={0}")
+    @ValueSource(booleans = {false, true})
+    void propagatesWriteOfOneShardWhileOthersAreIdle(boolean hasSilentChanges) {
+        source.hasSilentChanges = hasSilentChanges;
+        if (hasSilentChanges) {
+            // A round that misses its deadline needs a catalog check, and so a barrier.
+            loop.maxMessageMillis = 4;
+        }
         startStream();
 
         for (int count = 0; count < 5; count++) {
             source.putDocument(ORDERS, DOCUMENT_COUNT, 1 << FIRST_OWNER, false);
             simulation.runUntil(getShard(FIRST_OWNER).checker::hasConverged);
 
-            // The sentinel event at which that shard has published must suffice for the others.
-            simulation.dropsStamps = true;
+            // The sentinel event at which that shard has published must suffice for the others, apart from their
+            // rounds.
+            simulation.dropsStamps = !hasSilentChanges;
+            simulation.dropsBarriers = true;
             simulation.runUntil(group.checker::hasConverged);
+            simulation.dropsBarriers = false;
             simulation.dropsStamps = false;
         }
     }
@@ -211,6 +220,8 @@ class ShardScenarioTest {
 
     @Test
     void keepsPublishingWhileOneShardDefersChangeOfRules() {
+        // Otherwise checkpoints wait for the scan of the new collection.
+        source.hasSilentChanges = false;
         startStream();
         ModelStream deferring = getShard(FIRST_OWNER);
         deferring.getLeader().protocol.setScansPaused(true);
@@ -226,6 +237,24 @@ class ShardScenarioTest {
         assertThat(group.shards).allMatch(shard -> shard.getProgress().rules().applied() == 0);
         deferring.getLeader().protocol.setScansPaused(false);
         simulation.awaitConvergence();
+    }
+
+    /** The other shards have no row of the renamed collection, so they answer at the request's first bump. */
+    @Test
+    void answersNoRequestAtBumpThatPrecedesScanOfOneShard() {
+        startStream();
+        ModelStream late = getShard(FIRST_OWNER);
+        late.getLeader().protocol.setScansPaused(true);
+        source.renameIntoRules(PARTS, 1 << FIRST_OWNER);
+        simulation.exemptCollection(PARTS);
+        loop.runFor(Duration.ofSeconds(2));
+        late.requestCheckpoint();
+        loop.runFor(Duration.ofMillis(500));
+
+        simulation.truncateCollection(PARTS);
+        late.getLeader().protocol.setScansPaused(false);
+
+        simulation.awaitConvergenceWithoutRequest();
     }
 
     @Test

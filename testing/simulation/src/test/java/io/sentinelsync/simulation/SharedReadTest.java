@@ -47,6 +47,9 @@ class SharedReadTest extends ScenarioTestBase {
 
     @Test
     void sendsNoFurtherCallsForFurtherStreams() {
+        // Otherwise each stream's rounds would add bumps, each of which ends a read.
+        source.hasSilentChanges = false;
+        loop.runFor(Duration.ofSeconds(2));
         int singleStreamCount = countCallsDuringWrites();
         addStreams(7);
 

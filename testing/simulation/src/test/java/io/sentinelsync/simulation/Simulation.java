@@ -14,8 +14,6 @@ import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.service.SimulatedUpdater;
 import io.sentinelsync.source.CollectionFilter;
-import io.sentinelsync.source.SourceError;
-import io.sentinelsync.source.SourceException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +66,8 @@ final class Simulation {
     boolean hasFeatureLevel6 = true;
     boolean waitsForReloads = true;
     boolean dropsStamps;
+    boolean dropsBarriers;
+    boolean dropsRegistrations;
     boolean dropsReports;
     RoundReport lastReport;
     Runnable beforeStagedPoll = () -> {};
@@ -84,11 +84,6 @@ final class Simulation {
         source = new ModelSource(loop);
         source.hasSilentChanges = defect != Defect.ANSWER_WITHOUT_CATALOG_CHECK;
         source.hidesMissingKeys = defect == Defect.CHECK_IGNORES_REFERENCE_KEYS;
-        if (defect == Defect.UNREPORTED_CHANGE_IS_FOUND_ONLY_BY_CHECKS) {
-            source.beforeProbe = () -> {
-                throw new SourceException(SourceError.SOURCE_TIMEOUT, "The probe has timed out.");
-            };
-        }
         metadata = new ModelMetadata(loop);
         unreportedChanges = new UnreportedChanges(source);
         writers.add(new ModelSentinelWriter(this));
@@ -176,7 +171,7 @@ final class Simulation {
 
     /** A faulty message is lost, or reaches the second writer, which then bumps at the same time as the first. */
     void sendStamp(Stamp stamp) {
-        if (!dropsStamps && !drawMessageFault()) {
+        if (!dropsStamps && !(dropsBarriers && stamp instanceof Stamp.Barrier) && !drawMessageFault()) {
             ModelSentinelWriter writer = writers.get(drawMessageFault() ? 1 : 0);
             loop.sendMessage(() -> writer.submitStamp(stamp));
         }
@@ -195,7 +190,7 @@ final class Simulation {
         var arrival = new CompletableFuture<Void>();
         for (ModelSentinelWriter writer : writers) {
             loop.sendMessage(() -> {
-                if (!drawMessageFault()) {
+                if (!dropsRegistrations && !drawMessageFault()) {
                     writer.registerExpectation(registration);
                 }
                 if (writer.equals(writers.get(0))) {

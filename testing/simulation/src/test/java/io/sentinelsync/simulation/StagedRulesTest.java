@@ -155,6 +155,7 @@ class StagedRulesTest {
     @Test
     void resnapshotsIfTheStagedScanFindsADifferenceInAServedBucket() {
         source.hidesMissingKeys = true;
+        stream.checker.unreportedChanges.exemptsAllChanges = true;
         source.beforeProbe = StagedRulesTest::failRead;
         simulation.truncateCollection(ORDERS);
 

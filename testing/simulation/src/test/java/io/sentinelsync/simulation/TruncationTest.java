@@ -143,6 +143,7 @@ class TruncationTest extends ScenarioTestBase {
     /** The inserts are not marked, so only a probe can find the omitted document. */
     private void rewriteOrdersWithout(int omittedId) {
         source.reportsInserts = false;
+        stream.checker.unreportedChanges.exemptsAllChanges = true;
         simulation.truncateCollection(ORDERS);
         IntStream.range(0, DOCUMENT_COUNT)
                 .filter(id -> id != omittedId)

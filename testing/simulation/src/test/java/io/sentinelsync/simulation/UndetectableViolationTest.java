@@ -10,12 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source delivers exactly the events of another, valid history, so the stream publishes that history. */
 class UndetectableViolationTest extends ScenarioTestBase {
-    /** The limit of A7: a query between a rename and its reversal returns what an empty range does. */
+    /** Assumption A7: a query between a rename and its reversal returns what an empty range does. */
     @Test
-    void omitsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups() {
+    @ExpectedToFail(
+            value = "A scan takes an empty result for the end of its range.",
+            withExceptions = PromiseChecker.Violation.class)
+    void keepsRowsOfCollectionThatHadAnotherNameOnlyBetweenLookups() {
         String identity = source.getLastCommit().collections.get(ORDERS).identity();
         var readCount = new AtomicInteger();
         simulation.workers.forEach(worker ->
@@ -24,9 +28,7 @@ class UndetectableViolationTest extends ScenarioTestBase {
                         : chunk);
         source.invalidateStreams();
 
-        assertThatThrownBy(this::assertAnswerEqualsSource)
-                .isInstanceOf(PromiseChecker.Violation.class)
-                .hasMessageStartingWith("P2");
+        assertAnswerEqualsSource();
     }
 
     /** The limit of A4, which a restore of the data without the sentinel breaks too. */
@@ -70,6 +72,9 @@ class UndetectableViolationTest extends ScenarioTestBase {
     /** The limit of A2: until the second event arrives, the stream has received a history with one update. */
     @Test
     void publishesLaterImageOfDocumentAndReportsNothing() {
+        // The barrier of a check would follow the second event.
+        source.hasSilentChanges = false;
+        loop.runFor(Duration.ofSeconds(2));
         source.holdsCursors = true;
         source.putDocument(ORDERS, 0, SECOND_OWNER, false);
         ModelSource.Commit firstUpdate = source.getLastCommit();

@@ -3,7 +3,6 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.log.Reason;
-import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.source.ChangeEvent.Discontinuity;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.Chunk;
@@ -102,7 +101,7 @@ class UnreportedChangeTest extends ScenarioTestBase {
     }
 
     @Test
-    void reportsScanThatDelaysAnswersAndKeepsPublishing() {
+    void reportsScanThatDelaysCheckpoints() {
         stream.getLeader().protocol.setScansPaused(true);
         putParts(0, 100);
 
@@ -461,8 +460,9 @@ class UnreportedChangeTest extends ScenarioTestBase {
         long counter = stream.getProgress().highestCounter();
         putParts(0, 1);
         stream.requestCheckpoint();
-        simulation.runUntil(() -> CheckpointIds.toCounter(stream.getProgress().checkpointId()) > counter);
+        simulation.runUntil(() -> stream.getProgress().highestCounter() > counter);
 
+        assertThat(stream.checker.hasCurrentRows()).isFalse();
         assertThat(stream.checker.isAnswered(nonce)).isFalse();
         assertThat(findStall()).isNotNull();
         assertThat(findStall().code()).isEqualTo("COLLECTION_SCAN_PENDING");

@@ -14,8 +14,14 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The only differences that a checkpoint may have from the source: the versions of documents that a drop, rename or {@code $out}
- * replaced without events. A checkpoint may show such a version until the first of these:
+ * The only differences that a checkpoint may have from the source. Assumption A7 excludes them, because no read after the bump can show them:
+ *
+ * <ol>
+ *   <li>It lacks a document that a rename has brought, and that collection loses its documents without events after the bump.
+ *   <li>It has a document of a collection that was renamed away, and that gets its name back after the bump.
+ * </ol>
+ *
+ * <p>Even then, a checkpoint may show the earlier version only until the first of these:
  *
  * <ul>
  *   <li>an earlier checkpoint has shown a later version, as it does after the rescan;
@@ -42,8 +48,12 @@ final class UnreportedChanges {
     /** Oldest first. */
     private final List<StaleVersion> versions = new ArrayList<>();
 
+    private final ListMultimap<String, Commit> changesByCollection = LinkedListMultimap.create();
     private final ModelSource source;
     private long faultEndNanos = Long.MIN_VALUE;
+
+    /** Exempts every change, for a scenario that breaks another assumption on purpose to test what repairs the rows. */
+    boolean exemptsAllChanges;
 
     UnreportedChanges(ModelSource source) {
         this.source = source;
@@ -55,6 +65,7 @@ final class UnreportedChanges {
     }
 
     void recordChange(Commit change, String collection) {
+        changesByCollection.put(collection, change);
         Set<Integer> ids = new TreeSet<>();
         for (Commit state : List.of(change.parent, change)) {
             if (state.collections.containsKey(collection)) {
@@ -69,6 +80,7 @@ final class UnreportedChanges {
     /** Adds the changes of {@code other}, for a stream that is restored to a position before them. */
     void addChanges(UnreportedChanges other) {
         versions.addAll(other.versions);
+        changesByCollection.putAll(other.changesByCollection);
     }
 
     /** Returns the documents for which a rescan can log operations that no event has caused. */
@@ -97,6 +109,7 @@ final class UnreportedChanges {
                 }
             }
             if (write.equals(version.change())
+                    && (exemptsAllChanges || isUndetectable(version, checkpoint))
                     && checkpoint.nanos - Math.max(faultEndNanos, source.findReplicationNanos(write))
                             <= MAX_DETECTION_TIME.toNanos()
                     && !writtenDocuments.contains(version.document())
@@ -107,6 +120,21 @@ final class UnreportedChanges {
         ListMultimap<DocumentId, StaleVersion> allowed = LinkedListMultimap.create();
         Lists.reverse(newestFirst).forEach(version -> allowed.put(version.document(), version));
         return allowed;
+    }
+
+    private boolean isUndetectable(StaleVersion version, Commit checkpoint) {
+        String collection = version.document().collection();
+        String earlierIdentity = findIdentity(version.change().parent, collection);
+        return changesByCollection.get(collection).stream()
+                .filter(later -> later.sequence > checkpoint.sequence)
+                .anyMatch(later -> version.findVersion() == null
+                        || (earlierIdentity.equals(findIdentity(later, collection))
+                                && !earlierIdentity.equals(findIdentity(checkpoint, collection))));
+    }
+
+    private static String findIdentity(Commit state, String collection) {
+        ModelSource.StoredCollection stored = state.collections.get(collection);
+        return stored == null ? null : stored.identity();
     }
 
     /** Ends the exemption of the changes up to {@code maxSequence}, except for {@code retainedVersions}. */

@@ -25,6 +25,7 @@ public final class IndexKeys {
 
     public static final Bytes CHECKPOINT_BOUNDS = Bytes.wrap(new byte[] {STATE, 11});
 
+    /** Reserved: release 0.6 stores a counter here, which later releases ignore. */
     public static final Bytes REQUIRED_CHECK = Bytes.wrap(new byte[] {STATE, 13});
 
     public static final Bytes STAGING_STATE = Bytes.wrap(new byte[] {STATE, 20});

@@ -51,22 +51,6 @@ public final class StoredCheckpoints {
         return new IndexChange(IndexKeys.encodeCheckpointKey(record.id()), writer.toBytes());
     }
 
-    /** Stores that no further checkpoint may be created until a catalog check has followed {@code checkpointCounter}. */
-    public static IndexChange encodeRequiredCheck(long checkpointCounter) {
-        BinaryWriter writer = new BinaryWriter().writeByte(FORMAT_VERSION).writeVarLong(checkpointCounter);
-        return new IndexChange(IndexKeys.REQUIRED_CHECK, writer.toBytes());
-    }
-
-    /** Returns the counter of the last {@link #encodeRequiredCheck}, or 0. */
-    public static long readRequiredCheck(IndexReader index) {
-        Bytes stored = index.readValue(IndexKeys.REQUIRED_CHECK);
-        return stored == null
-                ? 0
-                : new BinaryReader(stored)
-                        .checkVersion("required check", FORMAT_VERSION)
-                        .readVarLong();
-    }
-
     /** Returns up to {@code maxCount} records from {@code maxId} down to {@code minId}, inclusive, whatever the bounds are. */
     public static List<CheckpointRecord> readRecords(IndexReader index, long maxId, long minId, int maxCount) {
         if (maxId < Math.max(1, minId) || maxCount <= 0) {

@@ -30,22 +30,22 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Withholds the answers to checkpoint requests on a source that drops, renames and truncates collections without events (P3).
- * Usually the round before a request's bump verifies it; see {@link RoundTracker}. For the other requests, a check that
- * follows the request's sentinel event must show one shard, the identities that the stream has recorded, and the {@link
+ * Runs the checks for which {@link CheckpointGate} withholds checkpoints, and so answers, on a source that drops, renames and truncates
+ * collections without events (P2, P3). Usually a round after the bump is that check; see {@link RoundTracker}. Otherwise a catalog check that
+ * follows the sentinel event must show one shard, the identities that the stream has recorded, and the {@link
  * ReferenceKey} of each collection. A new collection that it lists can be the target of a rename, so its scan must end too,
- * whatever events it has had. One check reads the source at a time, and serves all earlier requests. It cannot find a collection
- * that has disappeared since their bumps; see {@link IncompleteCheckpoints}.
+ * whatever events it has had. One check reads the source at a time, and covers all earlier sentinel events. It cannot find a collection
+ * that has disappeared since those; see {@link IncompleteCheckpoints}.
  *
- * <p>A reference key that exists can have been inserted again since the requests. Their answers therefore wait for a barrier that follows
+ * <p>A reference key that exists can have been inserted again since those events. Their checkpoints therefore wait for a barrier that follows
  * the check, by which the stream has seen that insert.
  *
  * <p>A missing reference key can be a delete that the stream has yet to apply; {@link PendingCheck} says when such an event
  * replaces the key. If the barrier arrives first, the check is repeated, because the server may have lacked the key's insert. The
  * same outcome then shows a removal without an event.
  *
- * <p>A check also serves the requests that the stream has yet to receive, through the sentinel that it read first. A lagging stream therefore
- * checks in advance, so that a request does not wait for the lag twice.
+ * <p>A check also covers the sentinel events that the stream has yet to receive, through the sentinel that it read first. A lagging stream therefore
+ * checks in advance, so that a checkpoint does not wait for the lag twice.
  */
 final class AnswerGate {
     private final IndexOverlay index;
@@ -129,6 +129,11 @@ final class AnswerGate {
             // event.
             // That holds for an insert too, which can be the result of a $out.
             sequencer.markCheckpointsIncomplete();
+            // An insert replaces a version only after a removal without an event, which A7 excludes for checkpoints.
+            // Otherwise a series of new collections would stop them all.
+            if (!document.isInsert()) {
+                sequencer.markCheckpointsUnverifiable();
+            }
         }
         suspectedKeys.remove(collection, indexKey);
         Bytes checkedKey = checkedKeys.get(collection);
@@ -193,7 +198,7 @@ final class AnswerGate {
         }
     }
 
-    /** Discards the checks in progress, whose requests a snapshot has discarded too. */
+    /** Discards the checks in progress, whose proposals a snapshot has discarded too. */
     void observeRescan() {
         suspectedKeys.clear();
         repliedChecks.clear();
@@ -212,9 +217,9 @@ final class AnswerGate {
 
     void startCheckIfDue(SentinelId lastSentinel, long nowNanos) {
         rounds.updateRegistration(nowNanos);
-        // Only a successful check ends a stall, during which no checkpoint covers further requests.
+        // Only a successful check ends a stall, during which no checkpoint is proposed.
         if (check != null
-                || (sequencer.getState() != StreamState.STREAMING && !sequencer.hasCoveredRequests(0))
+                || (sequencer.getState() != StreamState.STREAMING && !sequencer.isCheckAwaited(0))
                 || !failures.isRetryDue(nowNanos)
                 || !(isAdvanceCheckDue || failures.getLastReason() != null || needsCheck(nowNanos))) {
             return;
@@ -237,10 +242,11 @@ final class AnswerGate {
         effects.checkCatalog(lastCheckId, decodeKeys(indexKeys));
     }
 
-    /** Returns whether requests wait that neither an earlier check nor a further round can serve. */
+    /** Returns whether a checkpoint waits that neither an earlier check nor a round can cover. */
     private boolean needsCheck(long nowNanos) {
-        long checkedCounter = repliedChecks.isEmpty() ? 0 : repliedChecks.getLast().startCounter;
-        return sequencer.hasCoveredRequests(checkedCounter) && !rounds.requestRound(checkedCounter, nowNanos);
+        long checkedCounter = Math.max(
+                sequencer.getCheckedCounter(), repliedChecks.isEmpty() ? 0 : repliedChecks.getLast().startCounter);
+        return sequencer.isCheckAwaited(checkedCounter) && !rounds.requestRound(checkedCounter, nowNanos);
     }
 
     /** Returns null while a collection awaits its scan, because a rename can have filled it. */
@@ -287,7 +293,7 @@ final class AnswerGate {
                 !catalog.findReplacedCollections(reply.listing().collections()).isEmpty();
         reply.listing().collections().stream().map(CollectionInfo::name).forEach(current.unscannedCollections::add);
 
-        current.barrierIndex = barriers.requestBarrier();
+        current.barrierIndex = barriers.requestCheckBarrier();
         if (barriers.isOutstanding()) {
             // The requested barrier is issued only after the outstanding one arrives, which adds the cursor's lag
             // again.
@@ -303,7 +309,7 @@ final class AnswerGate {
         }
     }
 
-    /** Answers the requests that a round or a check has verified. Returns the collections that a check has shown to be truncated. */
+    /** Tells the sequencer which sentinel events a round or a check has covered. Returns the collections that a check has shown to be truncated. */
     Set<String> evaluateCheck() {
         advanceCheck();
         long verifiedCounter = rounds.getVerifiedCounter();
@@ -319,7 +325,7 @@ final class AnswerGate {
                 verifiedCounter = Math.max(verifiedCounter, confirmed.computeVerifiedCounter());
             }
         }
-        sequencer.answerRequests(verifiedCounter);
+        sequencer.markChecked(verifiedCounter);
         return Set.of();
     }
 
@@ -345,16 +351,16 @@ final class AnswerGate {
             return;
         }
         current.unscannedCollections.retainAll(ranges.listCollections());
-        // If no request waits, the scan must neither become urgent nor be reported as a stall.
+        // If no checkpoint waits, the scan must neither become urgent nor be reported as a stall.
         if (current.unscannedCollections.isEmpty()
-                || !sequencer.hasCoveredRequests(0)
+                || !sequencer.isCheckAwaited(0)
                 || (!current.getUnseenKeys().isEmpty() && isConfirmed(current))) {
             check = null;
             repliedChecks.add(current);
         }
     }
 
-    /** Returns whether answers wait for the scan of a collection. */
+    /** Returns whether checkpoints wait for the scan of a collection. */
     boolean isWaitingForScan() {
         return check != null && !check.unscannedCollections.isEmpty();
     }
@@ -364,7 +370,7 @@ final class AnswerGate {
         return failures.findStall(nowNanos);
     }
 
-    /** Reports a scan for which answers have waited for {@code stallTimeoutNanos}. Unlike {@link #findStall}, it stops no checkpoint. */
+    /** Reports a scan for which checkpoints have waited for {@code stallTimeoutNanos}. Unlike {@link #findStall}, it withdraws no proposal. */
     @Nullable
     Reason findScanStall(long nowNanos) {
         PendingCheck current = check;
@@ -377,8 +383,8 @@ final class AnswerGate {
             return null;
         }
         String message = """
-                Checkpoint requests wait for the scan of collection=%s, which a rename or truncation may have changed \
-                without events. Checkpoints continue unless the stream was fenced. Remedy: wait for the scan, or raise \
+                Checkpoints wait for the scan of collection=%s, which a rename or truncation may have changed \
+                without events. Remedy: wait for the scan, or raise \
                 replicator.scan_bytes_per_second if it is set.\
                 """.formatted(awaited.iterator().next());
         return Reason.of(ReplicatorError.COLLECTION_SCAN_PENDING, message);

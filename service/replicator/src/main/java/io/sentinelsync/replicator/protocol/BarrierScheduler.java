@@ -19,11 +19,18 @@ final class BarrierScheduler {
     /** In a stream with several shards, this bit of a nonce marks the barrier of {@link #requestCompletionBarrier}. */
     private static final long COMPLETION_BIT = 1;
 
+    /** In a stream with several shards, these bits are all set in the nonce of a barrier that only catalog checks have requested. Release 0.6 draws them at random. */
+    private static final long CHECK_BITS = 0xFF0000;
+
     private final ShardId shardId;
     private final RandomGenerator random;
     private final StreamEffects effects;
     private long requestedIndex;
     private long completionIndex;
+
+    /** The last barrier that was requested for another purpose than a catalog check. */
+    private long candidateIndex;
+
     private long issuedIndex;
     private long observedIndex;
     private long nonce;
@@ -40,28 +47,29 @@ final class BarrierScheduler {
 
     /** Returns the index of a barrier that will follow everything that the source has done before this call. */
     long requestBarrier() {
+        candidateIndex = requestCheckBarrier();
+        return candidateIndex;
+    }
+
+    /** Like {@link #requestBarrier}, but the barrier need not be a candidate; see {@link CheckpointRecorder}. */
+    long requestCheckBarrier() {
         requestedIndex = issuedIndex + 1;
         return requestedIndex;
     }
 
-    /** Like {@link #requestBarrier}, and tells the stream's other shards that the scans of this one's snapshot are complete. */
+    /** Like {@link #requestBarrier}, and tells the shards that run release 0.6 to check the catalog, because this one's scans are complete. */
     long requestCompletionBarrier() {
         completionIndex = requestBarrier();
         return completionIndex;
     }
 
-    /** Returns whether {@code sentinel} has the completion barrier of another shard of this stream. */
-    boolean hasSiblingCompletion(SentinelDocument sentinel) {
-        return shardId.getCount() > 1
-                && sentinel.barriers().stream()
-                        .anyMatch(barrier -> (barrier.nonce() & COMPLETION_BIT) != 0
-                                && !barrier.shardId().equals(shardId)
-                                && barrier.shardId().getStreamId().equals(shardId.getStreamId()));
+    static boolean isCheckBarrier(Stamp.Barrier barrier) {
+        return barrier.shardId().getCount() > 1 && (barrier.nonce() & CHECK_BITS) == CHECK_BITS;
     }
 
-    /** Makes sure that some sentinel event will arrive, which the outstanding barrier already does. */
+    /** Makes sure that a candidate will arrive, which the outstanding barrier already does unless it is a check's. */
     void requestSentinelEvent() {
-        if (!isOutstanding()) {
+        if (!isOutstanding() || isCheckBarrier(new Stamp.Barrier(shardId, nonce))) {
             requestBarrier();
         }
     }
@@ -69,7 +77,7 @@ final class BarrierScheduler {
     /** Issues the requested barrier, or repeats the outstanding one. */
     void sendBarrier(long highestKnownCounter, long nowNanos) {
         if (!isOutstanding() && requestedIndex > issuedIndex) {
-            issueBarrier(highestKnownCounter, nowNanos);
+            issueBarrier(candidateIndex <= issuedIndex, highestKnownCounter, nowNanos);
         } else if (isOutstanding() && nowNanos - sentAtNanos >= RESEND_NANOS) {
             sentAtNanos = nowNanos;
             effects.requestBarrier(nonce);
@@ -78,24 +86,32 @@ final class BarrierScheduler {
 
     /** Issues a barrier that replaces the outstanding one and serves its requests too. */
     void issueBarrier(long highestKnownCounter, long nowNanos) {
+        issueBarrier(false, highestKnownCounter, nowNanos);
+    }
+
+    private void issueBarrier(boolean isCheck, long highestKnownCounter, long nowNanos) {
         issuedIndex++;
-        nonce = createBarrierNonce(observedIndex < completionIndex && issuedIndex >= completionIndex);
+        nonce = createBarrierNonce(isCheck, observedIndex < completionIndex && issuedIndex >= completionIndex);
         counterAtIssue = highestKnownCounter;
         issuedAtNanos = nowNanos;
         sentAtNanos = nowNanos;
         effects.requestBarrier(nonce);
     }
 
-    /** Sends a barrier once, beside the outstanding one. It serves no request, so the caller must watch for its stamp. */
+    /** Sends a check's barrier once, beside the outstanding one. It serves no request, so the caller must watch for its stamp. */
     Stamp.Barrier sendExtraBarrier() {
-        var barrier = new Stamp.Barrier(shardId, createBarrierNonce(false));
+        var barrier = new Stamp.Barrier(shardId, createBarrierNonce(true, false));
         effects.requestBarrier(barrier.nonce());
         return barrier;
     }
 
-    private long createBarrierNonce(boolean isCompletion) {
+    private long createBarrierNonce(boolean isCheck, boolean isCompletion) {
         long bits = random.nextLong();
-        return shardId.getCount() == 1 ? bits : (bits & ~COMPLETION_BIT) | (isCompletion ? COMPLETION_BIT : 0);
+        if (shardId.getCount() == 1) {
+            return bits;
+        }
+        bits = isCheck ? bits | CHECK_BITS : bits & ~Long.lowestOneBit(CHECK_BITS);
+        return (bits & ~COMPLETION_BIT) | (isCompletion ? COMPLETION_BIT : 0);
     }
 
     long createNonce() {

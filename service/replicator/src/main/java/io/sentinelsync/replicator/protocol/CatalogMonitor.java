@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the source's collections with those that the stream has scanned. It polls their identities, and on a source that
- * changes collections without events it also probes keys ({@link TruncationDetector}) and checks before answers ({@link
+ * changes collections without events it also probes keys ({@link TruncationDetector}) and checks before checkpoints ({@link
  * AnswerGate}). It tells {@link SnapshotScanner} which ranges to scan, which collections to scan again, and when a snapshot is
  * complete. {@link ReloadWait} postpones the scan of a dropped collection.
  */
@@ -315,9 +315,8 @@ final class CatalogMonitor {
             return;
         }
         if (isReplacementSuspected) {
-            // The collection has its name back, and the requests since that round need a checkpoint.
+            // The collection has its name back.
             isReplacementSuspected = false;
-            barriers.requestBarrier();
         }
         reloads.observePoll(poll, catalog.getIdentities().keySet());
         List<PendingRange> added = catalog.applyPoll(poll, reloads.getCollections());
@@ -335,19 +334,19 @@ final class CatalogMonitor {
         }
     }
 
-    /** Answers the requests that no change without events can precede. It can find {@link #getReplacedCollections} instead. */
-    void answerRequests() {
-        answerWithoutCheck();
+    /** Marks the sentinel events that no unnoticed change can precede. It can find {@link #getReplacedCollections} instead. */
+    void evaluateChecks() {
+        skipCheckIfUnneeded();
         if (replacedCollections.isEmpty()) {
             Set<String> truncated = answers.evaluateCheck();
             replacedCollections = truncated.isEmpty() ? Set.of() : catalog.widenScope(truncated);
         }
     }
 
-    /** Answers every request that a checkpoint covers, if the source reports all changes. */
-    void answerWithoutCheck() {
+    /** Marks every sentinel event as checked, if the source reports all changes. */
+    void skipCheckIfUnneeded() {
         if (!pollHealth.hasSilentChanges()) {
-            sequencer.answerAllRequests();
+            sequencer.markAllChecked();
         }
     }
 

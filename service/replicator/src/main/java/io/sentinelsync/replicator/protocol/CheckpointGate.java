@@ -1,74 +1,66 @@
 package io.sentinelsync.replicator.protocol;
 
-import io.sentinelsync.replicator.index.IndexReader;
-import io.sentinelsync.replicator.log.StoredCheckpoints;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
-import io.sentinelsync.stream.StreamState;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
- * Defers the first checkpoint above a fence until a catalog check has followed the lift of that fence (P3).
+ * Publishes a sentinel event as a checkpoint only after a check has followed that event (I13). A source that reports all changes needs
+ * no check, so each proposal is then published at once.
  *
- * <p>While a fence holds, gateways answer requests without this stream, and a checkpoint above the fence completes those
- * answers on a client. On a source that drops, renames and truncates collections without events, only a check shows that the
- * stream has noticed such a change. Every request that bypassed the stream precedes the lift, so one check covers them all.
+ * <p>A read before the bump is not enough. A collection can be dropped or truncated without an event after that read, and another write can
+ * follow before the bump. The checkpoint would show that write beside the removed rows (P2). The stream keeps applying events while a proposal
+ * waits, because the check needs them. Their operations have higher IDs than the proposal (I5), so they stay unpublished.
  *
- * <p>The checkpoint that ends a snapshot waits for a check too (P2). A chunk can have been read before a truncation and merged after
- * it, and an insert of a key that is not scanned yet shows nothing. Only the {@link ReferenceKey} then reveals the removed documents.
+ * <p>One check covers all earlier proposals. Only a proposal that the caller {@link #requireCheckpoint requires} starts a check, because each
+ * check causes a further sentinel event.
  *
- * <p>A stream shard also waits for a check once another shard has completed the scans of a snapshot (S2). Those scans can have found a
- * drop without events. A common checkpoint would otherwise show it in that shard's buckets, and not yet in this one's.
- *
- * <p>A stream whose checks are slow is fenced again before its check ends, and its latest sentinel event is then above the next
- * fence. The stream therefore publishes the last event that it proposed, which is below that fence. The later operations stay unpublished.
- *
- * <p>A listing cannot vouch for an earlier event if the rules can select a collection that the stream has not scanned; see {@link
- * IncompleteCheckpoints}. The checkpoint must then also follow a listing that follows the lift: that of the check, or that of a round which the
+ * <p>While a fence holds, gateways answer requests without this stream, and a checkpoint above the fence completes those answers on a
+ * client (P3). If the rules can select a collection that the stream has not scanned, a later listing cannot vouch for such a checkpoint; see {@link
+ * IncompleteCheckpoints}. It must then also follow a listing that follows the lift: that of an earlier proposal's check, or that of a round which the
  * stream requests when it learns of the lift. Without that round, a lagging stream would have its next fence before any such event.
  */
 final class CheckpointGate {
-    private static final long NO_PROPOSAL = 0;
+    /** Beyond this, a proposal replaces the newest one. The oldest ones stay, because the check in progress covers only those. */
+    private static final int MAX_PROPOSAL_COUNT = 16_384;
+
+    /**
+     * @param lastOpId the last operation before the sentinel event
+     * @param fenceGeneration the generation of the last fence below the event, or 0
+     * @param isUnlisted whether the event can lack a collection that was renamed into the rules before the lift of that fence
+     */
+    private record Proposal(
+            long counter, long nonce, long lastOpId, long fenceGeneration, boolean isUnlisted, long receivedNanos) {}
 
     private final Sequencer sequencer;
     private final CheckpointRecorder recorder;
-    private final BarrierScheduler barriers;
+    private final long keepaliveNanos;
 
-    /** The checkpoint counter of the last sentinel event that was proposed, until it is published or withdrawn. */
-    private long proposedCounter = NO_PROPOSAL;
+    /** In ascending order. */
+    private final Deque<Proposal> proposals = new ArrayDeque<>();
 
-    /** The sequencer's count of scan starts at the proposal. A later scan shows that the proposal can be incomplete. */
+    /** The sequencer's count of scan starts at the proposals. A later scan shows that they can be incomplete. */
     private long scanStartCount;
+
+    /** The stream needs a checkpoint at or above this counter. */
+    private long requiredCounter;
+
+    private long requiredAtNanos;
+    private long publishedCounter;
+    private long publishedEventNanos;
 
     /** The generation of the last fence below a proposal. */
     private long fenceGeneration;
 
-    /** A check must follow this checkpoint counter: the first that was proposed above that fence, at the end of a snapshot, or at the end of another shard's. */
-    private long requiredCheckCounter;
-
     /** Later sentinel events follow a listing of only scanned collections, which has followed the lift of this generation. */
     private long listedGeneration;
 
-    /** Whether the proposal can lack a collection that was renamed into the rules before the lift. */
-    private boolean isProposalUnlisted;
-
-    CheckpointGate(
-            Sequencer sequencer, CheckpointRecorder recorder, BarrierScheduler barriers, IndexReader appliedIndex) {
+    CheckpointGate(Sequencer sequencer, CheckpointRecorder recorder, long keepaliveNanos, long nowNanos) {
         this.sequencer = sequencer;
         this.recorder = recorder;
-        this.barriers = barriers;
-        long storedCounter = StoredCheckpoints.readRequiredCheck(appliedIndex);
-        if (CheckpointIds.fromCounter(storedCounter) > sequencer.getLoggedCheckpointId()) {
-            requiredCheckCounter = storedCounter;
-        }
-    }
-
-    /** Requires a check that follows the sentinel event that was just observed, also from a later leader. */
-    void requireCheck() {
-        requiredCheckCounter = sequencer.getHighestCounter();
-        sequencer.addIndexChange(StoredCheckpoints.encodeRequiredCheck(requiredCheckCounter));
-        if (hasProposal()) {
-            sequencer.setAwaitedCheckCounter(requiredCheckCounter);
-        }
+        this.keepaliveNanos = keepaliveNanos;
+        requiredAtNanos = nowNanos;
     }
 
     /** Reports that the sentinel event which was just observed follows a successful round after the lift of {@code generation}. */
@@ -76,59 +68,101 @@ final class CheckpointGate {
         listedGeneration = Math.max(listedGeneration, generation);
     }
 
+    /** Requires a checkpoint at the sentinel event that was just observed, or at a later one. */
+    void requireCheckpoint(long nowNanos) {
+        requiredCounter = sequencer.getHighestCounter();
+        requiredAtNanos = nowNanos;
+    }
+
     /**
      * Proposes {@code sentinel}, which was just observed and must follow the lift of the fence with {@code passedGeneration}.
      * That generation is 0 if the event is the first checkpoint above no fence.
      */
-    void proposeCheckpoint(SentinelDocument sentinel, long passedGeneration) {
-        if (isProposalUnlisted) {
-            recorder.withdrawProposals();
+    void proposeCheckpoint(SentinelDocument sentinel, long passedGeneration, long nowNanos) {
+        withdrawIfScanStarted();
+        boolean isUnlisted = passedGeneration > listedGeneration && sequencer.hasUnlistedCollections();
+        boolean isFirstListed =
+                !isUnlisted && !proposals.isEmpty() && proposals.getLast().isUnlisted();
+        if (passedGeneration > fenceGeneration || isFirstListed || nowNanos - requiredAtNanos >= keepaliveNanos) {
+            requireCheckpoint(nowNanos);
         }
-        isProposalUnlisted = passedGeneration > listedGeneration && sequencer.hasUnlistedCollections();
-        recorder.addProposal(sentinel);
-        if (!hasProposal() && sequencer.getState() != StreamState.STREAMING) {
-            requiredCheckCounter = sequencer.getHighestCounter();
+        fenceGeneration = Math.max(fenceGeneration, passedGeneration);
+        if (proposals.size() == MAX_PROPOSAL_COUNT) {
+            proposals.removeLast();
         }
-        proposedCounter = sequencer.getHighestCounter();
-        scanStartCount = sequencer.getScanStartCount();
-        if (passedGeneration > fenceGeneration) {
-            fenceGeneration = passedGeneration;
-            requiredCheckCounter = proposedCounter;
-        }
-        sequencer.setAwaitedCheckCounter(requiredCheckCounter);
+        proposals.add(new Proposal(
+                sequencer.getHighestCounter(),
+                sentinel.nonce(),
+                sequencer.getLastOpId(),
+                passedGeneration,
+                isUnlisted,
+                nowNanos));
+        updateAwaitedCheck();
     }
 
-    boolean hasProposal() {
-        return proposedCounter != NO_PROPOSAL;
+    /** Returns whether a required proposal waits for its check. */
+    boolean isAwaitingCheck() {
+        return sequencer.isCheckAwaited(0);
     }
 
-    void withdrawProposal() {
-        proposedCounter = NO_PROPOSAL;
-        isProposalUnlisted = false;
-        recorder.withdrawProposals();
+    /** Returns whether the last required checkpoint is not published. Unless {@link #isAwaitingCheck}, it needs a further sentinel event. */
+    boolean lacksRequiredCheckpoint() {
+        return requiredCounter > publishedCounter;
+    }
+
+    /** Returns the counter of the last checkpoint that this instance has created, or 0. */
+    long getPublishedCounter() {
+        return publishedCounter;
+    }
+
+    /** Returns when the event of {@link #getPublishedCounter} was proposed. */
+    long getPublishedEventNanos() {
+        return publishedEventNanos;
+    }
+
+    boolean hasProposals() {
+        return !proposals.isEmpty();
+    }
+
+    void withdrawProposals() {
+        proposals.clear();
         sequencer.setAwaitedCheckCounter(0);
     }
 
-    /** Makes the proposal a checkpoint if its check has passed, and returns whether it did. Requires {@link #hasProposal}. */
-    boolean publishProposal(long checkpointLowerBound) {
-        if (scanStartCount != sequencer.getScanStartCount()
-                || CheckpointIds.fromCounter(proposedCounter) <= checkpointLowerBound) {
-            withdrawProposal();
-            return false;
+    /** Makes checkpoints of the proposals that a check has covered, and returns whether there was one. */
+    boolean publishProposals(long checkpointLowerBound) {
+        withdrawIfScanStarted();
+        long previousCounter = publishedCounter;
+        while (!proposals.isEmpty() && proposals.element().counter() <= sequencer.getCheckedCounter()) {
+            Proposal proposal = proposals.remove();
+            long id = CheckpointIds.fromCounter(proposal.counter());
+            listedGeneration = Math.max(listedGeneration, proposal.fenceGeneration());
+            if (id > checkpointLowerBound && !proposal.isUnlisted() && sequencer.isVerifiable(proposal.counter())) {
+                publishedCounter = proposal.counter();
+                publishedEventNanos = proposal.receivedNanos();
+                sequencer.createCheckpoint(proposal.counter(), proposal.lastOpId(), checkpointLowerBound);
+                recorder.addRecord(id, proposal.nonce());
+            }
         }
-        if (sequencer.getCheckedCounter() < requiredCheckCounter) {
-            return false;
+        updateAwaitedCheck();
+        return publishedCounter > previousCounter;
+    }
+
+    /** If the required proposal was withdrawn or skipped, the newest one takes its place. */
+    private void updateAwaitedCheck() {
+        if (lacksRequiredCheckpoint() && !proposals.isEmpty()) {
+            if (proposals.element().counter() > requiredCounter) {
+                requiredCounter = proposals.getLast().counter();
+            }
+            sequencer.setAwaitedCheckCounter(
+                    Math.min(requiredCounter, proposals.getLast().counter()));
         }
-        listedGeneration = Math.max(listedGeneration, fenceGeneration);
-        if (isProposalUnlisted && !sequencer.isLatestAndComplete(proposedCounter)) {
-            // Only the latest event is known to follow the check's listing and the scans that it has caused.
-            withdrawProposal();
-            barriers.requestSentinelEvent();
-            return false;
+    }
+
+    private void withdrawIfScanStarted() {
+        if (scanStartCount != sequencer.getScanStartCount()) {
+            scanStartCount = sequencer.getScanStartCount();
+            withdrawProposals();
         }
-        sequencer.createCheckpoint(proposedCounter);
-        recorder.acceptProposals(checkpointLowerBound);
-        withdrawProposal();
-        return true;
     }
 }

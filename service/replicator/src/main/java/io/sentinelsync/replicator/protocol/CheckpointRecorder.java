@@ -16,8 +16,8 @@ import java.util.List;
 /**
  * Makes the shards of a stream create the same checkpoints without messages between them, and logs a record of each (S2).
  *
- * <p>A <em>candidate</em> is a sentinel event with a request of the rule set or a barrier of any of the stream's shards. A
- * shard creates checkpoints only at candidates, and appends each at once, because it cannot know whether another shard has
+ * <p>A <em>candidate</em> is a sentinel event with a request of the rule set or a barrier of any of the stream's shards, except
+ * the barrier of a catalog check, which would need a further check. A shard creates checkpoints only at candidates, and appends each at once, because it cannot know whether another shard has
  * data or answers there. A shard that scans, is fenced or has run out of operation IDs skips the candidate. Once it can
  * publish again it requests a barrier, so that the other shards' last writes become common too.
  *
@@ -35,9 +35,6 @@ final class CheckpointRecorder {
     private final Sequencer sequencer;
     private final IndexReader appliedIndex;
     private final StreamEffects effects;
-
-    /** The candidates that wait in {@link CheckpointGate}. Its check covers them all. */
-    private final Deque<CheckpointRecord> proposed = new ArrayDeque<>();
 
     private final Deque<CheckpointRecord> unlogged = new ArrayDeque<>();
     private long scanStartCount;
@@ -70,35 +67,24 @@ final class CheckpointRecorder {
         }
         boolean isCandidate = Iterables.any(
                         sentinel.barriers(),
-                        barrier -> barrier.shardId().getStreamId().equals(shardId.getStreamId()))
+                        barrier -> barrier.shardId().getStreamId().equals(shardId.getStreamId())
+                                && !BarrierScheduler.isCheckBarrier(barrier))
                 || Iterables.any(
                         sentinel.requests(), request -> request.ruleSet().equals(ruleSet));
         lastCandidateId = isCandidate ? sentinel.getCheckpointId() : lastCandidateId;
         return isCandidate;
     }
 
-    void addProposal(SentinelDocument sentinel) {
+    /** Reports a checkpoint at the sentinel event with {@code nonce}. */
+    void addRecord(long checkpointId, long nonce) {
         if (isEnabled()) {
             discardIfScanStarted();
-            addRecord(
-                    new CheckpointRecord(sentinel.getCheckpointId(), sentinel.nonce(), sequencer.getAppliedRevision()),
-                    proposed);
-        }
-    }
-
-    void withdrawProposals() {
-        proposed.clear();
-    }
-
-    /** Reports that the last proposal has become a checkpoint. */
-    void acceptProposals(long checkpointLowerBound) {
-        for (CheckpointRecord record : proposed) {
-            if (record.id() > checkpointLowerBound) {
-                addRecord(record, unlogged);
-                lastRecordedId = record.id();
+            if (unlogged.size() == MAX_UNLOGGED_COUNT) {
+                unlogged.remove();
             }
+            unlogged.add(new CheckpointRecord(checkpointId, nonce, sequencer.getAppliedRevision()));
+            lastRecordedId = checkpointId;
         }
-        proposed.clear();
     }
 
     boolean hasUnloggedRecords() {
@@ -106,9 +92,9 @@ final class CheckpointRecorder {
         return !unlogged.isEmpty();
     }
 
-    /** Returns whether another shard can have a later checkpoint than any that this one has created or proposed. */
+    /** Returns whether another shard can have a later checkpoint than any that this one has created. */
     boolean hasSkippedCandidate() {
-        return lastCandidateId > lastRecordedId && proposed.isEmpty();
+        return lastCandidateId > lastRecordedId;
     }
 
     /** Reports the stream's retained checkpoint, below which no record is needed (S4). */
@@ -161,19 +147,11 @@ final class CheckpointRecorder {
     private void discardIfScanStarted() {
         if (scanStartCount != sequencer.getScanStartCount()) {
             scanStartCount = sequencer.getScanStartCount();
-            proposed.clear();
             unlogged.clear();
         }
     }
 
     private boolean isEnabled() {
         return shardId.getCount() > 1;
-    }
-
-    private static void addRecord(CheckpointRecord record, Deque<CheckpointRecord> records) {
-        if (records.size() == MAX_UNLOGGED_COUNT) {
-            records.remove();
-        }
-        records.add(record);
     }
 }

@@ -26,6 +26,7 @@ final class EntryAppender {
     private long logProgressNanos;
     private long appendedBytesSinceTimer;
     private boolean hasAppended;
+    private long checkDurationNanos;
 
     EntryAppender(
             ReplicatorSettings settings,
@@ -72,7 +73,20 @@ final class EntryAppender {
                 && 2 * log.getUncommittedBytes() <= limits.get().appendBytes();
     }
 
-    /** Appends an entry for answers, checkpoint records, data or a keepalive. Returns whether one is due that needs a sentinel event first. */
+    /** Reports how long the last checkpoint has waited for its check. That time counts as part of the checkpoint interval. */
+    void recordCheckDuration(long durationNanos) {
+        checkDurationNanos = durationNanos;
+    }
+
+    /** Returns whether operations that no checkpoint covers have waited for the checkpoint interval. */
+    boolean isCheckpointDue(long nowNanos) {
+        return sequencer.hasDataAfterCheckpoint() && pacer.checkDataDue(nowNanos);
+    }
+
+    /**
+     * Appends an entry for answers, checkpoint records, data or a keepalive. Returns whether one is due that needs a sentinel event first.
+     * Data needs none while a checkpoint awaits its check.
+     */
     boolean appendIfDue(long nowNanos) {
         boolean hasData = sequencer.hasDataToPublish() || sequencer.hasDataAfterCheckpoint();
         boolean isDataDue = hasData && pacer.checkDataDue(nowNanos);
@@ -84,7 +98,7 @@ final class EntryAppender {
         if (isEntryDue && log.canAppendCheckpoint()) {
             appendEntry(nowNanos);
         }
-        return !isEntryDue && (isDataDue || isKeepaliveDue);
+        return !isEntryDue && ((isDataDue && !sequencer.isCheckAwaited(0)) || isKeepaliveDue);
     }
 
     void appendIfFull(long nowNanos) {
@@ -95,7 +109,7 @@ final class EntryAppender {
 
     void appendEntry(long nowNanos) {
         if (sequencer.hasDataToPublish()) {
-            pacer.markDataPublished(nowNanos);
+            pacer.markDataPublished(nowNanos - checkDurationNanos);
         }
         if (position.hasPosition()) {
             pacer.markTokenLogged(position.getTokenReceivedAtNanos());

@@ -13,16 +13,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stream's side of the sentinel writer's rounds (I13). It registers the stream's expectation, and verifies a bump's own
- * checkpoint requests if the report of that bump lists the expectation that the stream has <em>at that event</em>.
+ * A stream's side of the sentinel writer's rounds (I13). It registers the stream's expectation, and asks for a round when a checkpoint
+ * awaits a check. That round follows all sentinel events that the stream has received, and covers them if its report lists the expectation
+ * that the stream had <em>when it asked</em>. If the round fails, {@link AnswerGate} reads the source itself.
  *
- * <p>Those requests arrived before the round. If an earlier truncation had left keys in the index, the {@link ReferenceKey} would
- * be one of them. The round can find it only if it was inserted again, and that insert precedes the bump and starts a rescan.
- * A drop or rename shows in the round's listing. The round proves nothing for the requests of other bumps, because another
- * writer's bump can lie between the round and its own bump.
+ * <p>If an earlier truncation had left keys in the index, the {@link ReferenceKey} would be one of them. The round can find it only if it
+ * was inserted again. That insert precedes the round's bump, which the stream recognizes by the nonce of its request, and starts a rescan.
+ * A drop or rename shows in the round's listing.
  *
- * <p>If a report is missing or does not list the expectation, the stream registers it again and asks for a further round. That round follows
- * all requests that the stream has received, and its bump is their barrier. If it fails too, {@link AnswerGate} reads the source itself.
+ * <p>The round before a bump with checkpoint requests does not cover that bump. If it lists the expectation that the stream has at the bump's
+ * event, it shows that no new collection preceded those requests, so they need no repetition; see {@link IncompleteCheckpoints}.
  */
 final class RoundTracker {
     /** Bounds the registrations of a stream whose reference keys change all the time. */
@@ -48,7 +48,10 @@ final class RoundTracker {
     private long registeredNanos;
     private long updatedNanos;
 
-    /** The requests through this counter had a round that failed or is overdue. */
+    /** Whether a round has not listed the expectation since it was registered. The writer can have changed or restarted. */
+    private boolean isRegistrationSuspect;
+
+    /** The sentinel events through this counter had a round that failed or is overdue. */
     private long failedCounter;
 
     private long requestedCounter;
@@ -88,11 +91,14 @@ final class RoundTracker {
                     .forEach(request -> completeRound(request.nonce(), result));
         }
         if (result.replacedHashes().isEmpty() && (result.heldHashes().isEmpty() || !sequencer.hasOwnRequests())) {
+            isRegistrationSuspect |= sequencer.hasOwnRequests();
             return false;
         }
         CatalogExpectation current = findExpectation();
         if (current != null && result.heldHashes().contains(current.getHash())) {
             sequencer.verifyOwnRequests();
+        } else {
+            isRegistrationSuspect = true;
         }
         return current != null && result.replacedHashes().contains(current.getHash());
     }
@@ -132,18 +138,18 @@ final class RoundTracker {
         }
     }
 
-    /** Asks for a round for the covered requests after {@code checkedCounter}. Returns false if they need a catalog check instead. */
+    /** Asks for a round for the sentinel events after {@code checkedCounter}. Returns false if they need a catalog check instead. */
     boolean requestRound(long checkedCounter, long nowNanos) {
         for (PendingRound round : pendingRounds) {
-            // A stamp can be lost. An overdue round that does arrive still serves its requests.
+            // A stamp can be lost. An overdue round that does arrive still covers its events.
             if (nowNanos - round.sentNanos() >= BarrierScheduler.RESEND_NANOS) {
-                failedCounter = Math.max(failedCounter, round.counter());
+                markFailed(round);
             }
         }
         if (failedCounter > Math.max(checkedCounter, verifiedCounter)) {
             return false;
         }
-        if (!sequencer.hasCoveredRequests(Math.max(checkedCounter, requestedCounter))) {
+        if (!sequencer.isCheckAwaited(Math.max(checkedCounter, requestedCounter))) {
             return pendingRounds.stream().anyMatch(round -> round.counter() == requestedCounter);
         }
         CatalogExpectation current = findExpectation();
@@ -155,13 +161,14 @@ final class RoundTracker {
         }
         requestedCounter = sequencer.getHighestCounter();
         pendingRounds.add(new PendingRound(barriers.createNonce(), current.getHash(), requestedCounter, nowNanos));
-        // The writer can have changed or restarted since the last registration.
-        registerExpectation(current, nowNanos);
+        if (isRegistrationSuspect || !current.equals(registered)) {
+            registerExpectation(current, nowNanos);
+        }
         effects.requestRound(pendingRounds.getLast().nonce());
         return true;
     }
 
-    /** Discards the outstanding rounds, whose requests a snapshot has discarded too. */
+    /** Discards the outstanding rounds, whose proposals a snapshot has discarded too. */
     void discardRounds() {
         pendingRounds.clear();
     }
@@ -172,14 +179,20 @@ final class RoundTracker {
                 if (result.heldHashes().contains(round.hash())) {
                     verifiedCounter = Math.max(verifiedCounter, round.counter());
                 } else {
-                    failedCounter = Math.max(failedCounter, round.counter());
+                    markFailed(round);
                 }
             }
         }
         pendingRounds.removeIf(round -> round.nonce() == nonce || round.counter() <= verifiedCounter);
     }
 
+    private void markFailed(PendingRound round) {
+        isRegistrationSuspect |= round.counter() > failedCounter;
+        failedCounter = Math.max(failedCounter, round.counter());
+    }
+
     private void registerExpectation(CatalogExpectation current, long nowNanos) {
+        isRegistrationSuspect = false;
         registered = current;
         registeredNanos = nowNanos;
         effects.registerExpectation(current);

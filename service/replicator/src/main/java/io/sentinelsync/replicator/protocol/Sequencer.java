@@ -49,14 +49,8 @@ final class Sequencer {
     private final Consumer<ObservedRequest> answerListener;
     private final Deque<ObservedRequest> unansweredRequests = new ArrayDeque<>();
 
-    /** The requests that a checkpoint covers, in ascending order, until {@link #answerRequests}. */
-    private final Deque<ObservedRequest> coveredRequests = new ArrayDeque<>();
-
-    /** The checkpoint IDs of the bumps whose own requests need no check, until those are answered. */
+    /** The checkpoint IDs of the bumps that follow a round or a check for their own requests, until those are answered. */
     private final NavigableSet<Long> verifiedIds = new TreeSet<>();
-
-    /** The checkpoint ID of the last covered request that needs a check. */
-    private long lastUnverifiedId;
 
     private final IncompleteCheckpoints incomplete;
     private List<ObservedRequest> answeredRequests = new ArrayList<>();
@@ -74,9 +68,10 @@ final class Sequencer {
     /** The stream has noticed every change without events that precedes the sentinel event with this checkpoint counter. */
     private long checkedCounter;
 
-    /** A deferred checkpoint waits until {@link #checkedCounter} reaches this value, as a request of that bump would. */
+    /** {@link CheckpointGate} waits until {@link #checkedCounter} reaches this value. */
     private long awaitedCheckCounter;
 
+    private long lastUnverifiableCounter;
     private long resnapshotCount;
     private long changeCount;
     private long operationCount;
@@ -199,8 +194,7 @@ final class Sequencer {
                 sentinel.getCheckpointCounter(),
                 highestCounter);
         highestCounter = sentinel.getCheckpointCounter();
-        if (state != StreamState.STREAMING
-                || unansweredRequests.size() + coveredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
+        if (state != StreamState.STREAMING || unansweredRequests.size() >= MAX_UNANSWERED_REQUESTS) {
             return;
         }
         boolean needsCheck = false;
@@ -222,57 +216,46 @@ final class Sequencer {
      */
     boolean admitCheckpoint(long checkpointLowerBound) {
         long id = CheckpointIds.fromCounter(highestCounter);
-        // A client may already hold such an ID from a retired stream or a lost history, so an answer with it could be
-        // early.
-        // The request can be from an event at which checkpoints were paused, because the bound was not known yet.
-        removeRequests(unansweredRequests, checkpointLowerBound);
-        removeRequests(coveredRequests, checkpointLowerBound);
         return id > checkpointLowerBound && lastOpId <= id;
     }
 
-    private static void removeRequests(Deque<ObservedRequest> requests, long maxCheckpointId) {
-        while (!requests.isEmpty() && requests.element().checkpointId() <= maxCheckpointId) {
-            requests.remove();
-        }
-    }
-
-    /** Makes the admitted sentinel event with {@code checkpointCounter} a checkpoint, which also ends a snapshot. */
-    void createCheckpoint(long checkpointCounter) {
+    /**
+     * Makes the admitted and checked sentinel event with {@code checkpointCounter} a checkpoint, which also ends a snapshot, and adds the
+     * answers to the requests through that event to the next entry. {@code coveredOpId} is the last operation before that event.
+     */
+    void createCheckpoint(long checkpointCounter, long coveredOpId, long checkpointLowerBound) {
+        checkState(
+                checkpointCounter <= checkedCounter,
+                "checkpointCounter=%s exceeds checkedCounter=%s",
+                checkpointCounter,
+                checkedCounter);
         checkpointId = CheckpointIds.fromCounter(checkpointCounter);
         state = StreamState.STREAMING;
-        hasDataToPublish = lastOpId > loggedCheckpointId;
+        hasDataToPublish = coveredOpId > loggedCheckpointId;
         while (!unansweredRequests.isEmpty() && unansweredRequests.element().checkpointId() <= checkpointId) {
             ObservedRequest request = unansweredRequests.remove();
-            coveredRequests.add(request);
-            lastUnverifiedId = verifiedIds.contains(request.checkpointId()) ? lastUnverifiedId : request.checkpointId();
-        }
-        answerRequests(checkedCounter);
-    }
-
-    /**
-     * Reports that the stream has noticed every change before the sentinel event with {@code checkpointCounter}, and adds the
-     * covered requests through that event to the next entry.
-     */
-    void answerRequests(long checkpointCounter) {
-        checkedCounter = Math.max(checkedCounter, checkpointCounter);
-        long lastId = CheckpointIds.fromCounter(checkpointCounter);
-        while (!coveredRequests.isEmpty()
-                && (coveredRequests.element().checkpointId() <= lastId
-                        || verifiedIds.contains(coveredRequests.element().checkpointId()))) {
-            ObservedRequest request = coveredRequests.remove();
-            boolean isComplete =
-                    incomplete.isComplete(request.checkpointId(), verifiedIds.contains(request.checkpointId()));
-            if (isComplete || incomplete.isCheckedRepetition(request)) {
-                answerListener.accept(request);
-                addAnswer(request, isComplete);
-            } else {
-                incomplete.repeatRequest(request, CheckpointIds.fromCounter(highestCounter));
+            // A client may hold a lower ID from a retired stream or a lost history, so such an answer could be early.
+            if (request.checkpointId() > checkpointLowerBound) {
+                answerRequest(request);
             }
         }
-        ObservedRequest oldest = coveredRequests.isEmpty() ? unansweredRequests.peek() : coveredRequests.peek();
-        verifiedIds
-                .headSet(oldest == null ? Long.MAX_VALUE : oldest.checkpointId())
-                .clear();
+        verifiedIds.headSet(checkpointId, true).clear();
+    }
+
+    /** Reports that the stream has noticed every change before the sentinel event with {@code checkpointCounter}. */
+    void markChecked(long checkpointCounter) {
+        checkedCounter = Math.max(checkedCounter, checkpointCounter);
+    }
+
+    private void answerRequest(ObservedRequest request) {
+        boolean isComplete =
+                incomplete.isComplete(request.checkpointId(), verifiedIds.contains(request.checkpointId()));
+        if (isComplete || incomplete.isCheckedRepetition(request)) {
+            answerListener.accept(request);
+            addAnswer(request, isComplete);
+        } else {
+            incomplete.repeatRequest(request, CheckpointIds.fromCounter(highestCounter));
+        }
     }
 
     /** An incomplete checkpoint answers only the repeated requests of its bump, so those are listed (S3). */
@@ -285,12 +268,19 @@ final class Sequencer {
         }
     }
 
-    /**
-     * Reports that the checkpoints so far can lack a row. Their requests are repeated when they would be answered. Until then
-     * they still make the scan urgent that they wait for.
-     */
+    /** Reports that the checkpoints so far can lack a row. Their requests are repeated when they would be answered. */
     void markCheckpointsIncomplete() {
         incomplete.markIncomplete(CheckpointIds.fromCounter(highestCounter));
+    }
+
+    /** Reports an event that has replaced a document version which the sentinel events so far can lack, so that no scan will find it. */
+    void markCheckpointsUnverifiable() {
+        lastUnverifiableCounter = highestCounter;
+    }
+
+    /** Returns whether a check can vouch for the sentinel event with {@code checkpointCounter}. */
+    boolean isVerifiable(long checkpointCounter) {
+        return checkpointCounter > lastUnverifiableCounter;
     }
 
     /** Reports that a rename can have brought a collection before the last sentinel event, which the stream has not scanned. */
@@ -303,16 +293,10 @@ final class Sequencer {
         return !incomplete.isComplete(CheckpointIds.fromCounter(highestCounter), false);
     }
 
-    /** Returns whether {@code checkpointCounter} is that of the last sentinel event, and {@link #markCheckpointsIncomplete} has not followed it. */
-    boolean isLatestAndComplete(long checkpointCounter) {
-        return checkpointCounter == highestCounter
-                && incomplete.isComplete(CheckpointIds.fromCounter(checkpointCounter), true);
-    }
-
-    /** Answers every covered request of a source that reports all changes. */
-    void answerAllRequests() {
+    /** Reports that the source has an event for every change, so that no sentinel event so far needs a check. */
+    void markAllChecked() {
         incomplete.setLastUnlistedId(0);
-        answerRequests(highestCounter);
+        markChecked(highestCounter);
     }
 
     /** Returns whether the sentinel event that was just observed has requests for this stream. */
@@ -321,20 +305,14 @@ final class Sequencer {
                 && unansweredRequests.getLast().checkpointId() == CheckpointIds.fromCounter(highestCounter);
     }
 
-    /**
-     * Reports that the stream has noticed every change before the requests of the sentinel event that was just observed. Their
-     * answers still wait for those of earlier events, because a gateway takes an answer as proof for all earlier ones.
-     */
+    /** Reports that the sentinel event which was just observed follows a listing that has followed its requests. */
     void verifyOwnRequests() {
         verifiedIds.add(CheckpointIds.fromCounter(highestCounter));
     }
 
-    /** Returns whether a covered request, or a deferred checkpoint, awaits a check that follows {@code checkpointCounter}. */
-    boolean hasCoveredRequests(long checkpointCounter) {
-        return awaitedCheckCounter > Math.max(checkedCounter, checkpointCounter)
-                || (!coveredRequests.isEmpty()
-                        && lastUnverifiedId >= coveredRequests.element().checkpointId()
-                        && lastUnverifiedId > CheckpointIds.fromCounter(checkpointCounter));
+    /** Returns whether a checkpoint awaits a check of a sentinel event after {@code checkpointCounter}. */
+    boolean isCheckAwaited(long checkpointCounter) {
+        return awaitedCheckCounter > Math.max(checkedCounter, checkpointCounter);
     }
 
     void setAwaitedCheckCounter(long checkpointCounter) {
@@ -345,7 +323,7 @@ final class Sequencer {
         return checkedCounter;
     }
 
-    /** Stops publishing. A checkpoint that is not yet logged is withdrawn, because it may follow an unreported drop. */
+    /** Stops publishing, and withdraws a checkpoint that is not yet logged. */
     void beginSnapshot() {
         scanStartCount++;
         if (state == StreamState.STREAMING) {
@@ -354,8 +332,8 @@ final class Sequencer {
         checkpointId = loggedCheckpointId;
         hasDataToPublish = false;
         answeredRequests.clear();
-        coveredRequests.clear();
         unansweredRequests.clear();
+        verifiedIds.clear();
     }
 
     /** Counts an event that has no operation and starts no snapshot. */

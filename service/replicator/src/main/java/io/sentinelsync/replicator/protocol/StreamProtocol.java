@@ -72,6 +72,10 @@ public final class StreamProtocol {
     private long ruleSetCounter;
     private long currentEpoch;
     private boolean hasEpochChanged;
+
+    /** The checkpoint counter of this leader's first barrier, or 0 until that has arrived. */
+    private long firstBarrierCounter;
+
     private boolean hasPublishedOwnBarrier;
     private @Nullable Reason suspension;
     private boolean areScansPaused;
@@ -114,7 +118,8 @@ public final class StreamProtocol {
         barriers = new BarrierScheduler(shardId, random, effects);
         fences = new FenceTracker(shardId, barriers);
         recorder = new CheckpointRecorder(shardId, ruleSet, sequencer, appliedIndex, effects);
-        checkpoints = new CheckpointGate(sequencer, recorder, barriers, appliedIndex);
+        checkpoints = new CheckpointGate(
+                sequencer, recorder, settings.keepaliveInterval().toNanos(), nowNanos);
         dataLossGate = new DataLossGate(sequencer);
         scanner = new SnapshotScanner(settings, shardId.getCount(), appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
@@ -410,8 +415,7 @@ public final class StreamProtocol {
 
     /** Returns the fence that the caller must lift in the metadata before the stream can publish. */
     public @Nullable StreamFence getFenceToLift() {
-        // An event above the next fence would replace the proposal, and need another check.
-        return checkpoints.hasProposal() ? null : fences.getFenceToLift();
+        return fences.getFenceToLift();
     }
 
     /** Returns whether a barrier of this leader has returned, with a counter that shows no damage. */
@@ -522,27 +526,33 @@ public final class StreamProtocol {
         sequencer.observeSentinel(sentinel);
         if (isOwnBarrier) {
             barriers.markObserved(nowNanos);
+            if (firstBarrierCounter == 0) {
+                firstBarrierCounter = sentinel.getCheckpointCounter();
+                checkpoints.requireCheckpoint(nowNanos);
+            }
         }
         scanner.observeSentinel(sentinel, nowNanos);
-        if (barriers.hasSiblingCompletion(sentinel)) {
-            checkpoints.requireCheck();
-        }
         if (!position.hasPosition()) {
             return;
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
         long counter = sentinel.getCheckpointCounter();
-        if (recorder.observeSentinel(sentinel)
+        boolean isCandidate = recorder.observeSentinel(sentinel);
+        if (isCandidate && needsCheckpoint(nowNanos)) {
+            checkpoints.requireCheckpoint(nowNanos);
+        }
+        if (isCandidate
                 && allowsCheckpoint(nowNanos)
                 && admitCheckpoint(event.knownEpoch(), counter, nowNanos)
                 && sequencer.admitCheckpoint(checkpointLowerBound)) {
+            monitor.skipCheckIfUnneeded();
             checkpoints.proposeCheckpoint(
                     sentinel,
                     FenceTracker.findPassedGeneration(
                             event.knownEpoch().findFence(shardId).orElse(null),
                             counter,
-                            sequencer.getLoggedCheckpointId()));
-            monitor.answerWithoutCheck();
+                            sequencer.getLoggedCheckpointId()),
+                    nowNanos);
         }
         publishCheckpoint(nowNanos);
         if (!entries.hasAppended() && !isStreaming) {
@@ -562,16 +572,31 @@ public final class StreamProtocol {
         return !areCheckpointsPaused && scanner.allowsCheckpoint(nowNanos);
     }
 
-    /** Publishes the proposed checkpoint, unless it still waits for a catalog check. */
+    /** Returns whether the candidate that was just observed starts a check. A check's own barrier does not, because that check is still awaited. */
+    private boolean needsCheckpoint(long nowNanos) {
+        // A shard cannot know whether another one has data or answers at the candidate.
+        return shardId.getCount() > 1
+                || sequencer.hasOwnRequests()
+                || (!checkpoints.isAwaitingCheck() && (isCheckpointUrgent() || entries.isCheckpointDue(nowNanos)));
+    }
+
+    private boolean isCheckpointUrgent() {
+        return isAtOrBelowLowerBound() || (sequencer.getState() != StreamState.STREAMING && monitor.isComplete());
+    }
+
+    /** Publishes the proposed checkpoints, except those that still wait for a check. */
     private void publishCheckpoint(long nowNanos) {
-        if (checkpoints.hasProposal() && !allowsCheckpoint(nowNanos)) {
-            checkpoints.withdrawProposal();
+        if (checkpoints.hasProposals() && !allowsCheckpoint(nowNanos)) {
+            checkpoints.withdrawProposals();
         }
         boolean isStreaming = sequencer.getState() == StreamState.STREAMING;
-        if (!checkpoints.hasProposal() || !checkpoints.publishProposal(checkpointLowerBound)) {
+        if (!checkpoints.publishProposals(checkpointLowerBound)) {
             return;
         }
-        boolean isFirstOfTerm = !hasPublishedOwnBarrier && barriers.isObserved(1);
+        entries.recordCheckDuration(nowNanos - checkpoints.getPublishedEventNanos());
+        boolean isFirstOfTerm = !hasPublishedOwnBarrier
+                && firstBarrierCounter > 0
+                && checkpoints.getPublishedCounter() >= firstBarrierCounter;
         if (isFirstOfTerm) {
             hasPublishedOwnBarrier = true;
             log.addCommitAction(effects::confirmRecovery);
@@ -644,7 +669,7 @@ public final class StreamProtocol {
         mergeChunks(nowNanos);
         unservedWork.advanceScan(limits, suspension != null || areScansPaused, nowNanos);
         rescanReplacedCollections(nowNanos);
-        monitor.answerRequests();
+        monitor.evaluateChecks();
         rescanReplacedCollections(nowNanos);
         publishCheckpoint(nowNanos);
         if (suspension == null && !areScansPaused) {
@@ -662,13 +687,17 @@ public final class StreamProtocol {
         }
         if (!position.hasPosition()
                 || needsSentinelEvent
-                || isAtOrBelowLowerBound()
-                || (recorder.hasSkippedCandidate() && allowsCheckpoint(nowNanos))
-                || (sequencer.getState() != StreamState.STREAMING && monitor.isComplete())
+                || needsProposal(nowNanos)
                 || (!areScansPaused && (scanner.canStartRead(nowNanos) || unservedWork.needsSentinelEvent(nowNanos)))) {
             barriers.requestSentinelEvent();
         }
         barriers.sendBarrier(getHighestKnownCounter(), nowNanos);
+    }
+
+    private boolean needsProposal(long nowNanos) {
+        boolean lacksCheckpoint = recorder.hasSkippedCandidate() || checkpoints.lacksRequiredCheckpoint();
+        return !checkpoints.isAwaitingCheck()
+                && (isCheckpointUrgent() || (lacksCheckpoint && allowsCheckpoint(nowNanos)));
     }
 
     private void superviseCursor(long nowNanos) {
@@ -736,8 +765,6 @@ public final class StreamProtocol {
         Reason stall = entries.findStall(nowNanos);
         stall = stall != null ? stall : contact.findStall(nowNanos);
         stall = stall != null ? stall : scanner.findStall(nowNanos);
-        // A stall lets the caller verify a recovery by disks alone, which a leader that can still publish must not do.
-        boolean canPublishFirstCheckpoint = !hasPublishedOwnBarrier && !checkpoints.hasProposal();
-        return stall != null || canPublishFirstCheckpoint ? stall : monitor.findAnswerStall(nowNanos);
+        return stall != null ? stall : monitor.findAnswerStall(nowNanos);
     }
 }

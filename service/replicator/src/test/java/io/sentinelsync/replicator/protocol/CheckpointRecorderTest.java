@@ -35,16 +35,44 @@ class CheckpointRecorderTest {
     private final Sequencer sequencer = new Sequencer(
             SHARD_ID, "default", StreamProgress.INITIAL, overlay, bucket -> true, answer -> {}, request -> {});
     private boolean isRecoveryUnverified;
-    private CheckpointRecorder recorder = createRecorder();
+    private CheckpointRecorder recorder;
+    private CheckpointGate gate;
+
+    CheckpointRecorderTest() {
+        startLeader();
+    }
 
     @Test
     void createsCheckpointsOnlyAtCandidates() {
         observeSentinel(1, List.of(SIBLING_BARRIER));
         observeSentinel(2, List.of(new Stamp.Barrier(new ShardId(200), 1)), new Stamp.CheckpointRequest("other", 1, 1));
         observeSentinel(3, List.of(), createRequest(1));
+        passCheck(3);
 
         assertThat(commitEntry().listCheckpoints()).containsExactly(createRecord(1), createRecord(3));
         assertThat(recorder.hasSkippedCandidate()).isFalse();
+    }
+
+    @Test
+    void recordsOnlyCandidatesThatCheckHasCovered() {
+        LongStream.rangeClosed(1, 4).forEach(counter -> observeSentinel(counter, List.of(SIBLING_BARRIER)));
+
+        passCheck(2);
+
+        assertThat(commitEntry().listCheckpoints()).containsExactly(createRecord(1), createRecord(2));
+        passCheck(4);
+        assertThat(commitEntry().listCheckpoints()).containsExactly(createRecord(3), createRecord(4));
+    }
+
+    @Test
+    void publishesCheckedCandidateAfterBacklogThatExceedsQueue() {
+        LongStream.rangeClosed(1, 20_000).forEach(counter -> observeSentinel(counter, List.of(SIBLING_BARRIER)));
+
+        passCheck(1);
+
+        assertThat(commitEntry().listCheckpoints()).containsExactly(createRecord(1));
+        passCheck(20_000);
+        assertThat(commitEntry().listCheckpoints()).endsWith(createRecord(20_000));
     }
 
     @Test
@@ -102,7 +130,7 @@ class CheckpointRecorderTest {
         assertThat(history.readRecords(Long.MAX_VALUE, 5000)).isEqualTo(listRecords(3001, 2990));
         assertThat(readStoredRecords()).hasSizeGreaterThan(1000);
 
-        recorder = createRecorder();
+        startLeader();
         for (int counter = 3002; counter <= 3004; counter++) {
             observeCandidates(counter, counter);
             commitEntry();
@@ -115,7 +143,7 @@ class CheckpointRecorderTest {
         observeCandidates(1, 100);
         commitEntry();
         isRecoveryUnverified = true;
-        recorder = createRecorder();
+        startLeader();
 
         observeCandidates(200, 200);
         history.addEntry(finishEntry());
@@ -139,31 +167,36 @@ class CheckpointRecorderTest {
         assertThat(takeAnswers()).containsExactly(ObservedRequest.forWholeBump(CheckpointIds.fromCounter(4)));
     }
 
-    private CheckpointRecorder createRecorder() {
+    private void startLeader() {
         StreamEffects effects = Reflection.newProxy(StreamEffects.class, (proxy, method, arguments) -> {
             assertThat(method.getName()).isEqualTo("isRecoveryUnverified");
             return isRecoveryUnverified;
         });
-        return new CheckpointRecorder(SHARD_ID, "default", sequencer, index, effects);
+        recorder = new CheckpointRecorder(SHARD_ID, "default", sequencer, index, effects);
+        gate = new CheckpointGate(sequencer, recorder, Long.MAX_VALUE, 0);
     }
 
     private void observeCandidates(long firstCounter, long lastCounter) {
         LongStream.rangeClosed(firstCounter, lastCounter)
                 .forEach(counter -> observeSentinel(counter, List.of(SIBLING_BARRIER)));
+        passCheck(lastCounter);
     }
 
     private void observeSentinel(long counter, List<Stamp.Barrier> barriers, Stamp.CheckpointRequest... requests) {
         var sentinel = new SentinelDocument(1, counter, -counter, barriers, List.of(requests));
         sequencer.observeSentinel(sentinel);
         if (recorder.observeSentinel(sentinel) && sequencer.admitCheckpoint(0)) {
-            recorder.addProposal(sentinel);
-            sequencer.createCheckpoint(counter);
-            recorder.acceptProposals(0);
+            gate.proposeCheckpoint(sentinel, 0, 0);
         }
     }
 
+    private void passCheck(long counter) {
+        sequencer.markChecked(counter);
+        gate.publishProposals(0);
+    }
+
     private List<ObservedRequest> takeAnswers() {
-        sequencer.answerRequests(sequencer.getHighestCounter());
+        passCheck(sequencer.getHighestCounter());
         return commitEntry().requests();
     }
 

@@ -294,13 +294,13 @@ class SequencerTest {
     private boolean createCheckpoint(long checkpointLowerBound) {
         boolean isAdmitted = sequencer.admitCheckpoint(checkpointLowerBound);
         if (isAdmitted) {
-            sequencer.createCheckpoint(sequencer.getHighestCounter());
+            sequencer.markChecked(sequencer.getHighestCounter());
+            sequencer.createCheckpoint(sequencer.getHighestCounter(), sequencer.getLastOpId(), checkpointLowerBound);
         }
         return isAdmitted;
     }
 
     private List<ObservedRequest> takeAnswers() {
-        sequencer.answerRequests(sequencer.getHighestCounter());
         return sequencer.finishEntry(0, null).requests();
     }
 

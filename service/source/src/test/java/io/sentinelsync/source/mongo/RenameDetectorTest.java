@@ -482,30 +482,40 @@ class RenameDetectorTest implements RenameDetector.Database {
     }
 
     /**
-     * A limit of the guarantees. If {@code orders} and {@code audit} exchange names, the former is updated and they exchange
+     * If {@code orders} and {@code audit} exchange names, the former is updated and they exchange
      * names again, the cursor receives no event and every listing is unchanged, as it is if nothing happens.
      */
     @Test
-    void cannotReportWriteUnderExcludedName() {
+    @ExpectedToFail(
+            value = "Only a read for each write would find it, so assumption A7 excludes it.",
+            withExceptions = AssertionError.class)
+    void reportsWriteUnderExcludedName() {
         DocumentChange update = createWrite("audit", 1, 2);
         storedDocuments.put("orders", update.document());
 
-        assertThat(detector.listExcludedNames()).containsExactly("audit");
-        // The source omits the event. Even with it, the listing would show that audit is an unselected collection.
-        assertThat(listReportedCollections(SENTINEL)).isEmpty();
-        assertThat(listReportedCollections(update, SENTINEL)).isEmpty();
+        assertThat(listReportedCollections(update, SENTINEL)).containsExactly("orders");
     }
 
     /** {@link #ignoresCopyOfSelectedCollectionAndExcludesItOnceItIsLarge} has the same event, listing and selected documents. */
     @Test
-    void cannotReportInsertUnderTemporaryNameThatAnotherCollectionHasNow() {
+    @ExpectedToFail(
+            value = "The detector takes the insert for a copy. Only the stream's index could tell them apart.",
+            withExceptions = AssertionError.class)
+    void reportsInsertUnderTemporaryNameThatAnotherCollectionHasNow() {
         DocumentChange insert = createInsert("temporary", 1);
         storedDocuments.put("orders", insert.document());
         identities.put("temporary", "third");
 
-        assertThat(listReportedCollections(insert)).isEmpty();
+        assertThat(listReportedCollections(insert)).containsExactly("orders");
+    }
 
-        // The same insert is reported while no collection has the name.
+    @Test
+    void reportsInsertUnderTemporaryNameOnceNoCollectionHasIt() {
+        DocumentChange insert = createInsert("temporary", 1);
+        storedDocuments.put("orders", insert.document());
+        identities.put("temporary", "third");
+        detector.resolveEvents(List.of(insert));
+
         identities.remove("temporary");
         assertThat(listReportedCollections(insert)).containsExactly("orders");
     }
