@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stages rules in a stream that serves the collections {@code orders} and {@code parts} in the first owner's bucket. */
 @ParameterizedClass(name = "seed={0}")
@@ -211,45 +210,20 @@ class StagedRulesTest {
         assertThat(stream.getProgress().resnapshotCount()).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void completesOnlyAfterTheReloadOfAStagedCollection(boolean changesLeader) {
-        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
-        dropLogs();
-        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
-
-        for (int id = 0; id < 2 * DOCUMENT_COUNT; id++) {
-            loadLog(id);
-            if (changesLeader && id == DOCUMENT_COUNT) {
-                stream.getLeader().crashLeader();
-                stream.electLeader();
-            }
-            assertThat(stream.isStagingComplete())
-                    .as("complete after id=%d", id)
-                    .isFalse();
-        }
-        assertThat(stream.findStagingState().orElseThrow().plan().reason().code())
-                .isEqualTo("RELOAD_PENDING");
-
-        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
-                .isTrue();
-        switchAndConverge();
-        assertThat(stream.getProgress().resnapshotCount()).isZero();
-    }
-
     @Test
-    void answersRequestsDuringTheReloadOfAStagedCollectionUntilAnOperatorEndsTheWait() {
-        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
-        dropLogs();
-        keepLoadingLogs(0);
+    void completesAndAnswersWhileAStagedCollectionIsDroppedEveryTwoSeconds() {
+        stream.stageRules(WITH_LOGS, SECOND_LOGS, 0);
+        boolean hasCompleted = false;
+
+        for (int count = 0; count < 10 && !hasCompleted; count++) {
+            dropLogs();
+            source.putDocument(LOGS, 0, SECOND_OWNER, false);
+            hasCompleted = loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(2));
+        }
+
+        assertThat(hasCompleted).isTrue();
         assertRequestIsAnswered();
-        assertThat(stream.isStagingComplete()).isFalse();
-
-        assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
-                .isTrue();
-
-        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(5)))
-                .isTrue();
+        switchAndConverge();
     }
 
     @Test
@@ -275,10 +249,6 @@ class StagedRulesTest {
         source.moveCollection("replacement", LOGS, isReported);
         simulation.exemptCollection(LOGS);
         simulation.runUntil(() -> !stream.isStagingComplete());
-        if (!isReported) {
-            // Without an event, inserts conceal the rename of a small collection.
-            loop.runFor(Duration.ofSeconds(1));
-        }
 
         assertCompletesDuringInserts();
     }
@@ -306,9 +276,6 @@ class StagedRulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before two polls have measured its rate, a busy application looks like a load.",
-            withExceptions = AssertionError.class)
     void doesNotWaitForTheUsualInsertsAfterADropAtTheStartOfTheStaging() {
         keepLoadingLogs(DOCUMENT_COUNT);
         startEndlessStaging(WITH_LOGS, SECOND_LOGS);
@@ -318,37 +285,6 @@ class StagedRulesTest {
 
         assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
                 .isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Without an earlier rate of inserts, a load looks like a busy application.",
-            withExceptions = AssertionError.class)
-    void waitsForALoadThatBeganBeforeTheStaging() {
-        dropLogs();
-        keepLoadingLogs(0);
-        loop.runFor(Duration.ofSeconds(1));
-
-        stream.stageRules(WITH_LOGS, SECOND_LOGS, 0);
-
-        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
-                .isFalse();
-    }
-
-    @Test
-    void waitsForAReloadThatBeginsAfterTheDecisionToSwitch() {
-        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
-        source.moveCollection(LOGS, null, true);
-        simulation.exemptCollection(LOGS);
-        stream.switchToStagedRules();
-
-        for (int id = 0; id < DOCUMENT_COUNT; id++) {
-            loadLog(id);
-            assertThat(stream.getProgress().rules().published())
-                    .as("the published revision after id=%d", id)
-                    .isLessThan(stream.getLatestRules().revision());
-        }
-        simulation.awaitConvergence();
     }
 
     @Test
@@ -430,11 +366,6 @@ class StagedRulesTest {
     private void dropLogs() {
         source.moveCollection(LOGS, null, loop.drawChance(0.5));
         simulation.exemptCollection(LOGS);
-    }
-
-    private void loadLog(int id) {
-        source.putDocument(LOGS, id, SECOND_OWNER, false);
-        loop.runFor(LOAD_INTERVAL);
     }
 
     private void keepLoadingLogs(int id) {

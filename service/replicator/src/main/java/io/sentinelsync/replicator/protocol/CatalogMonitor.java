@@ -89,11 +89,6 @@ final class CatalogMonitor {
         reloads.postponeScans(Maps.filterKeys(catalog.getIdentities(), scope::contains));
     }
 
-    /** Like {@link #postponeScans}, for {@code collections} that have records in the index but no recorded identity. */
-    void postponeUnlistedScans(Set<String> collections) {
-        reloads.postponeScans(Maps.toMap(collections, collection -> ""));
-    }
-
     /** Reports an event that names {@code collections}, after their rescan has begun. */
     void observeDiscontinuity(List<String> collections, long nowNanos) {
         if (findRenameTarget(collections).filter(reloads::releaseCollection).isPresent()) {

@@ -294,11 +294,7 @@ public final class StreamProtocol {
 
     /** Ends the wait for the reload of dropped collections, and runs {@code onCommitted} once that is logged. Returns false if the stream is not waiting. */
     public boolean endReloadWait(Runnable onCommitted, long nowNanos) {
-        if (isRetired() || snapshots.isSuperseded()) {
-            return false;
-        }
-        boolean wasStagingWaiting = staged.endReloadWait();
-        if (!monitor.endReloadWait(nowNanos) && !wasStagingWaiting) {
+        if (isRetired() || snapshots.isSuperseded() || !monitor.endReloadWait(nowNanos)) {
             return false;
         }
         log.addCommitAction(onCommitted);
@@ -485,7 +481,6 @@ public final class StreamProtocol {
                     snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
                     monitor.observeDiscontinuity(event.collections(), nowNanos);
                 }
-                monitor.findRenameTarget(event.collections()).ifPresent(staged::observeRename);
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
             case DISCARD -> {}
