@@ -6,7 +6,6 @@
 - **Cause.** `ReadinessMonitor` took a failed metadata read for the node's own isolation.
 - **Fix.** A node without metadata that reaches most nodes and has a live feed of every stream asks the reachable gateways for their readiness (`PeerReadinessCheck`). It keeps its
   clients while all answer that they are not ready. A load balancer's report overrides the answers, because it also covers gateways beyond a partition.
-- **Limit.** A node that lacks a stream's feed, or reaches at most half of the nodes, still evicts without such a report. It receives the same messages whether the other nodes are down,
-  or cut off and able to serve its clients. `evictsConnectedClientWhileStreamIsDown` and `evictsClientOfRunningStreamWhileMostNodesAreDown` show it.
+- **Limit.** A node that lacked a stream's feed, or reached at most half of the nodes, still evicted without such a report. [A later fix](bug-overloaded-gateways-evict-all-clients.md) replaced the rule.
 - **Tests.** `MetadataMajorityLossTest.keepsConnectedClientWithoutReportOfLoadBalancer` and `evictsConnectedClientIfAnotherGatewayIsReady`.
 - **Cost.** A new RPC, sent ten times a second to each gateway during the outage. A gateway of an earlier release does not answer it, and counts as ready.

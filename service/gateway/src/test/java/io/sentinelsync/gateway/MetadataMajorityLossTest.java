@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three of seven nodes are down. They are a majority of the metadata's five voters, and the stream has all its members. */
 class MetadataMajorityLossTest {
+    private static final Duration BEYOND_UNSERVED_TIMEOUT = Duration.ofSeconds(36);
+
     @AutoClose
     private final GatewayFixture gateway = new GatewayFixture();
 
@@ -79,24 +81,32 @@ class MetadataMajorityLossTest {
         assertThat(streamEnd).failsWithin(GatewayFixture.TIMEOUT).withThrowableOfType(TimeoutException.class);
     }
 
-    /** A limit: the node receives the same messages if it is cut off from a stream that other nodes can serve. */
     @Test
-    void evictsConnectedClientWhileStreamIsDown() {
+    void keepsConnectedClientWhileStreamIsDownAndOtherGatewayIsNotReady() {
         Future<?> streamEnd = readUntilStreamEnd();
+        addPeerGateway(MetadataRoute.UNKNOWN);
 
         gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
         gateway.cluster.setFeedsLive(false);
 
-        assertThat(streamEnd).succeedsWithin(GatewayFixture.TIMEOUT.multipliedBy(6));
+        assertThat(streamEnd).failsWithin(BEYOND_UNSERVED_TIMEOUT).withThrowableOfType(TimeoutException.class);
     }
 
-    /** A limit: the node receives the same messages if the other nodes are cut off and can serve its clients. */
     @Test
-    void evictsClientOfRunningStreamWhileMostNodesAreDown() {
+    void keepsClientOfRunningStreamWhileMostNodesAreDown() {
         Future<?> streamEnd = readUntilStreamEnd();
 
-        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
-        gateway.unreachableNodes.add(new NodeId("node-4"));
+        silenceOtherGateway();
+
+        assertThat(streamEnd).failsWithin(BEYOND_UNSERVED_TIMEOUT).withThrowableOfType(TimeoutException.class);
+    }
+
+    @Test
+    void closesStreamThatReceivesNothingWhileOtherGatewayIsSilent() {
+        Future<?> streamEnd = readUntilStreamEnd();
+
+        silenceOtherGateway();
+        gateway.cluster.setFeedsLive(false);
 
         assertThat(streamEnd).succeedsWithin(GatewayFixture.TIMEOUT.multipliedBy(6));
     }
@@ -109,6 +119,12 @@ class MetadataMajorityLossTest {
         gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
 
         assertThat(streamEnd).succeedsWithin(GatewayFixture.TIMEOUT);
+    }
+
+    private void silenceOtherGateway() {
+        addPeerGateway(MetadataRoute.DIRECT);
+        gateway.unreachableNodes.add(new NodeId("node-2"));
+        gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
     }
 
     private void addPeerGateway(MetadataRoute route) {

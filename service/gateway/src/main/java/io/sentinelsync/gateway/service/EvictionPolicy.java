@@ -6,15 +6,32 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a node that has lost its cluster sends its clients away. The node cannot tell its own partition from an
- * outage or an overload of all nodes, in which its clients would have nowhere to go. A load balancer can tell them
- * apart, so it reports the number of ready nodes with each health check. Time is counted in ticks of 100 ms.
- * Thread-safe.
+ * outage or an overload of all nodes, which the reconnections would prolong. So it evicts only while most of the other
+ * gateways are known to be ready, from a load balancer's report or from their own answers. Gateways therefore never all
+ * evict together. Time is counted in ticks of 100 ms. Thread-safe.
  */
 final class EvictionPolicy {
-    /** Two checks of the load balancer, after which its count excludes the nodes that lost the cluster at the same time. */
-    private static final int CONFIRMED_DELAY_TICKS = FailureTimeouts.scaleCount(5);
+    enum Action {
+        KEEP_CLIENTS,
+        /**
+         * Close the sync streams whose feed is silent, once. A node that is cut off and has no load balancer never learns that
+         * others are ready. Its keepalives would keep clients that receive nothing else.
+         */
+        CLOSE_UNSERVED_STREAMS,
+        EVICT_CLIENTS
+    }
 
-    private static final int UNCONFIRMED_DELAY_TICKS = FailureTimeouts.scaleCount(30);
+    /** Of the {@code totalCount} other gateways, {@code readyCount} have answered that they are ready, and {@code unreadyCount} the opposite. */
+    record PeerCounts(int totalCount, int readyCount, int unreadyCount) {}
+
+    /** The time after which an SDK would leave a node that sends nothing at all. */
+    static final int UNSERVED_TIMEOUT_TICKS = 300;
+
+    /** Two checks of the load balancer, after which its count excludes the nodes that lost the cluster at the same time. */
+    private static final int SHORT_DELAY_TICKS = FailureTimeouts.scaleCount(5);
+
+    /** Covers the differences between nodes that recover from the same outage. */
+    private static final int LONG_DELAY_TICKS = FailureTimeouts.scaleCount(30);
 
     /** How long a report of the load balancer, or a sign of an outage of all nodes, stays valid. */
     private static final int EVIDENCE_TICKS = 50;
@@ -39,17 +56,18 @@ final class EvictionPolicy {
     @GuardedBy("this")
     private long outageExpiryTick;
 
+    /** The consecutive ticks at which this node was isolated and most others were ready. */
     @GuardedBy("this")
-    private long isolatedTicks;
+    private long evidenceTicks;
 
     @GuardedBy("this")
     private long lastConnectedTick;
 
     @GuardedBy("this")
-    private boolean isEvicting;
+    private long lastClosingTick;
 
     @GuardedBy("this")
-    private boolean hasPeerOutage;
+    private boolean isEvicting;
 
     /** {@code count} includes this node until the load balancer has seen that it is not ready. */
     synchronized void recordReadyNodeCount(int count, boolean isAuthenticated) {
@@ -60,13 +78,8 @@ final class EvictionPolicy {
         reportExpiryTick = tickCount + EVIDENCE_TICKS;
     }
 
-    /** Records whether the other gateways report that none is ready. A report of a load balancer overrides that. */
-    synchronized void setPeerOutage(boolean hasPeerOutage) {
-        this.hasPeerOutage = hasPeerOutage;
-    }
-
-    /** Advances by one tick. Once the result is true, it stays so until {@code isIsolated} is false. */
-    synchronized boolean shouldEvictClients(boolean isIsolated, long nowNanos) {
+    /** Advances by one tick. */
+    synchronized Action selectAction(boolean isIsolated, PeerCounts peers, long nowNanos) {
         // A late tick means a pause or a lack of CPU, either of which also explains the missing heartbeats.
         boolean isLate = tickCount > 0 && nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS;
         lastTickNanos = nowNanos;
@@ -74,14 +87,28 @@ final class EvictionPolicy {
         if (!isIsolated) {
             lastConnectedTick = tickCount;
         }
-        boolean lacksReadyNode = hasReport ? readyNodeCount == 0 : hasPeerOutage;
-        if (isLate || lacksReadyNode) {
+        int reportedCount = hasReport ? readyNodeCount : 0;
+        boolean isMajorityReported = 2L * reportedCount > peers.totalCount();
+        if (isLate || (hasReport && !isMajorityReported)) {
             outageExpiryTick = tickCount + EVIDENCE_TICKS;
         }
-        isolatedTicks = isIsolated && !lacksReadyNode ? isolatedTicks + 1 : 0;
-        boolean isConfirmed = hasReport && readyNodeCount > 1 && tickCount > outageExpiryTick;
-        isEvicting = isIsolated
-                && (isEvicting || isolatedTicks > (isConfirmed ? CONFIRMED_DELAY_TICKS : UNCONFIRMED_DELAY_TICKS));
-        return isEvicting;
+        // Clients cannot reach a gateway that their load balancer does not reach.
+        boolean lacksReadyNode = hasReport
+                ? readyNodeCount == 0
+                : peers.readyCount() == 0 && 2 * peers.unreadyCount() >= peers.totalCount();
+        boolean hasEvidence =
+                isIsolated && !lacksReadyNode && (isMajorityReported || 2 * peers.readyCount() > peers.totalCount());
+        evidenceTicks = hasEvidence && !isLate ? evidenceTicks + 1 : 0;
+        boolean isConfirmed = isMajorityReported && reportedCount > 1 && tickCount > outageExpiryTick;
+        isEvicting =
+                hasEvidence && (isEvicting || evidenceTicks > (isConfirmed ? SHORT_DELAY_TICKS : LONG_DELAY_TICKS));
+        if (isEvicting) {
+            return Action.EVICT_CLIENTS;
+        }
+        if (lacksReadyNode || tickCount - Math.max(lastConnectedTick, lastClosingTick) <= UNSERVED_TIMEOUT_TICKS) {
+            return Action.KEEP_CLIENTS;
+        }
+        lastClosingTick = tickCount;
+        return Action.CLOSE_UNSERVED_STREAMS;
     }
 }

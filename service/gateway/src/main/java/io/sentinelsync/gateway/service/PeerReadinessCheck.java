@@ -7,13 +7,16 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
+import io.sentinelsync.gateway.service.EvictionPolicy.PeerCounts;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Asks the other gateways that answer heartbeats for their readiness. One that does not answer the call counts as ready. */
+/** Asks the other gateways that answer heartbeats for their readiness. One that does not answer the call counts neither as ready nor as unready. */
 final class PeerReadinessCheck {
     /** The request has no meaning. */
     static final RpcMethod<Boolean, Boolean> GET_READINESS = new RpcMethod<>(
@@ -21,9 +24,13 @@ final class PeerReadinessCheck {
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(1000);
 
+    /** In an outage every gateway asks every other one. */
+    private static final int QUERY_INTERVAL_TICKS = 5;
+
     private final ClusterClient cluster;
-    private CompletableFuture<Boolean> query = completedFuture(false);
-    private boolean lacksReadyPeer;
+    private CompletableFuture<List<Boolean>> query = completedFuture(List.of());
+    private List<Boolean> answers = List.of();
+    private int ticksUntilQuery;
 
     PeerReadinessCheck(ClusterClient cluster, BooleanSupplier isReady) {
         this.cluster = cluster;
@@ -31,26 +38,29 @@ final class PeerReadinessCheck {
     }
 
     /**
-     * Returns whether the last query found no ready gateway, and starts the next. Call it once per tick, always on the same
-     * thread. Unless {@code isEnabled}, it discards the result and returns false.
+     * Returns the answers to the last query, and starts the next if it is due. Call it once per tick, always on the same
+     * thread. Unless {@code isEnabled}, it discards the answers.
      */
-    boolean detectOutage(boolean isEnabled) {
+    PeerCounts countPeers(boolean isEnabled) {
+        List<NodeRecord> peers = cluster.metadata().getView().list(NodeRecord.TABLE).stream()
+                .filter(node -> node.hasRole(Role.GATEWAY)
+                        && node.acceptsPlacement()
+                        && !node.id().equals(cluster.nodeId()))
+                .toList();
+        ticksUntilQuery = Math.max(0, ticksUntilQuery - 1);
         if (!isEnabled) {
-            query = completedFuture(false);
-            lacksReadyPeer = false;
+            query = completedFuture(List.of());
+            answers = List.of();
         } else if (query.isDone()) {
-            lacksReadyPeer = query.join();
-            query = Futures.collectResults(
-                            cluster.metadata().getView().list(NodeRecord.TABLE).stream()
-                                    .filter(node -> node.hasRole(Role.GATEWAY)
-                                            && !node.id().equals(cluster.nodeId())
-                                            && cluster.liveness().isAlive(node.id()))
-                                    .map(node -> cluster.rpc()
-                                            .call(node.address(), GET_READINESS, true, TIMEOUT)
-                                            .exceptionally(failure -> true)),
-                            isReady -> isReady)
-                    .thenApply(answers -> !answers.contains(true));
+            answers = query.join();
+            if (ticksUntilQuery == 0) {
+                ticksUntilQuery = QUERY_INTERVAL_TICKS;
+                query = Futures.collectResults(peers.stream()
+                        .filter(node -> cluster.liveness().isAlive(node.id()))
+                        .map(node -> cluster.rpc().call(node.address(), GET_READINESS, true, TIMEOUT)));
+            }
         }
-        return lacksReadyPeer;
+        int readyCount = Collections.frequency(answers, true);
+        return new PeerCounts(peers.size(), readyCount, answers.size() - readyCount);
     }
 }

@@ -7,6 +7,8 @@ import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.service.EvictionPolicy.Action;
 import io.sentinelsync.gateway.service.IsolationDetector.Suspicion;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.transport.ConnectionRegistry;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fails a gateway's readiness while its node is isolated from the cluster, or from a stream's leader that another gateway
- * reaches, and sends its clients to other nodes. It does the same while another cluster owns the source, because that cluster
+ * reaches, and applies the {@link EvictionPolicy}. It sends all clients away while another cluster owns the source, because that cluster
  * may have served later checkpoints.
  */
 final class ReadinessMonitor {
@@ -42,6 +44,8 @@ final class ReadinessMonitor {
 
     private final EvictionPolicy evictionPolicy = new EvictionPolicy();
     private boolean isEvicting;
+    private boolean isRefusing;
+    private boolean isDisplaced;
 
     ReadinessMonitor(
             ClusterClient cluster,
@@ -79,27 +83,44 @@ final class ReadinessMonitor {
                 peerFeedCheck.detectInboundFailure() ? Suspicion.PARTIAL : Suspicion.NONE);
         boolean isIsolated = isolationDetector.detectIsolation(assessIsolation()) || lacksStream;
         updateReadiness(isIsolated);
-        // A gateway beyond a partition can be ready, so the peers' answers count only while this one serves every
-        // stream.
-        evictionPolicy.setPeerOutage(peerReadinessCheck.detectOutage(isIsolated && reachesPeersAndStreams()));
-        boolean isDisplaced = sentinel.findRefusal()
+        Action action =
+                evictionPolicy.selectAction(isIsolated, peerReadinessCheck.countPeers(isIsolated), System.nanoTime());
+        boolean wasDisplaced = isDisplaced;
+        isDisplaced = sentinel.findRefusal()
                 .filter(refusal -> ServiceException.hasCode(refusal, SentinelError.SOURCE_OWNED))
                 .isPresent();
-        boolean shouldEvict = evictionPolicy.shouldEvictClients(isIsolated, System.nanoTime())
-                || cluster.liveness().awaitsInboundTraffic()
-                || isDisplaced;
-        if (shouldEvict == isEvicting) {
-            return;
+        boolean shouldEvict =
+                action == Action.EVICT_CLIENTS || cluster.liveness().awaitsInboundTraffic();
+        // Another gateway serves the lost stream, which this one's checkpoint requests would keep fencing.
+        updateRefusal(shouldEvict || isDisplaced || lacksStream);
+        transport.connections().setEvicting(shouldEvict);
+        if (isDisplaced && !wasDisplaced) {
+            transport.connections().closeAllStreams();
+            logEviction("has lost its source to another cluster");
+        } else if (shouldEvict && !isEvicting) {
+            logEviction(lacksStream ? "cannot reach the leader of a stream" : "cannot reach its cluster");
+        } else if (action == Action.CLOSE_UNSERVED_STREAMS) {
+            LOG.warn(
+                    "{}: This node cannot reach its cluster, and closes streamCount={} sync streams whose feed is silent.",
+                    GatewayError.GATEWAY_UNAVAILABLE,
+                    transport.connections().closeUnservedStreams());
         }
         isEvicting = shouldEvict;
-        transport.connections().setClusterReachable(!isEvicting);
-        if (isEvicting) {
+    }
+
+    private static void logEviction(String cause) {
+        LOG.warn("{}: This node {} and sends its clients to other nodes.", GatewayError.GATEWAY_UNAVAILABLE, cause);
+    }
+
+    private void updateRefusal(boolean shouldRefuse) {
+        if (shouldRefuse == isRefusing) {
+            return;
+        }
+        isRefusing = shouldRefuse;
+        transport.connections().setClusterReachable(!isRefusing);
+        if (isRefusing) {
             ServiceException failure = ConnectionRegistry.createEvictionError();
-            String isolationCause = lacksStream ? "cannot reach the leader of a stream" : "cannot reach its cluster";
-            LOG.warn(
-                    "{}: This node {} and sends its clients to other nodes.",
-                    failure.getCode(),
-                    isDisplaced ? "has lost its source to another cluster" : isolationCause);
+            LOG.warn("{}: This node refuses new clients. {}", failure.getCode(), failure.getMessage());
             actors.values().forEach(actor -> actor.failRequests(failure));
         } else {
             LOG.info("This node accepts clients again.");

@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -13,6 +14,7 @@ import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,10 @@ public final class ConnectionRegistry {
     private volatile long maxSocketCount;
     private volatile long maxStreamCount;
     private volatile @Nullable Drain drain;
+
+    @GuardedBy("this")
+    private @Nullable ReconnectNotices eviction;
+
     private volatile boolean isClusterReachable = true;
     private volatile boolean isReady = true;
 
@@ -85,16 +91,42 @@ public final class ConnectionRegistry {
         this.isReady = isReady;
     }
 
-    /** On losing the cluster, sends every client to another node. */
+    /** While {@code isReachable} is false, new streams and checkpoint requests are refused at once, so that they try another node. */
     public void setClusterReachable(boolean isReachable) {
         isClusterReachable = isReachable;
-        if (!isReachable) {
-            streams.forEach(stream -> {
-                stream.requestReconnect(
-                        "The node asked the client to reconnect, because it had lost its cluster or the ownership of the source.");
-                stream.scheduleClose();
-            });
+    }
+
+    /** Starts to send every client to another node, or keeps those that have not been asked yet. */
+    public synchronized void setEvicting(boolean isEvicting) {
+        if (isEvicting && eviction == null) {
+            eviction = createIsolationNotices();
+            eviction.scheduleNotices(streams, 0);
+        } else if (!isEvicting && eviction != null) {
+            eviction.cancel();
+            eviction = null;
         }
+    }
+
+    /** Sends the clients to other nodes whose feed is silent, and returns their number. */
+    public int closeUnservedStreams() {
+        List<StreamConnection> unserved =
+                streams.stream().filter(StreamConnection::hasSilentFeed).toList();
+        createIsolationNotices().scheduleNotices(unserved, 0);
+        return unserved.size();
+    }
+
+    /** Sends every client away at once, because this node must not serve another checkpoint. */
+    public void closeAllStreams() {
+        var notices = new ReconnectNotices(
+                "The node asked the client to reconnect, because it had lost the ownership of the source.",
+                StreamConnection.CLOSE_TIMEOUT_MILLIS);
+        streams.forEach(stream -> notices.scheduleNotice(stream, 0));
+    }
+
+    private static ReconnectNotices createIsolationNotices() {
+        return new ReconnectNotices(
+                "The node asked the client to reconnect, because it had lost its cluster.",
+                StreamConnection.CLOSE_TIMEOUT_MILLIS);
     }
 
     /** Starts a {@link Drain} unless one has started, and returns its completion. */

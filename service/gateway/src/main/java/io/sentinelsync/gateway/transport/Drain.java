@@ -3,10 +3,8 @@ package io.sentinelsync.gateway.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.core.Futures;
-import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,8 +24,6 @@ import java.util.function.IntSupplier;
 final class Drain {
     private static final String CAUSE = "The node asked the client to reconnect, because it was draining.";
     private static final long FIRST_NOTICE_MILLIS = 500;
-    private static final long MAX_NOTICE_INTERVAL_MILLIS = 5;
-    private static final long MAX_NOTICE_PERIOD_MILLIS = 10_000;
 
     /** Covers a slow token fetch. A client that ignores the notice is disconnected after this time. */
     private static final long RECONNECT_TIMEOUT_MILLIS = 8_000;
@@ -39,28 +35,23 @@ final class Drain {
     private static final int MAX_POLL_COUNT = 150;
 
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final ReconnectNotices notices = new ReconnectNotices(CAUSE, RECONNECT_TIMEOUT_MILLIS);
     private volatile boolean acceptsStreams = true;
-    private volatile boolean isCancelled;
 
     void start(Collection<StreamConnection> openStreams, EvictableSockets idleSockets, IntSupplier socketCount) {
-        // Clients of one rule set that arrive at a gateway together share their head reads, subscriptions and storage
-        // reads.
-        List<StreamConnection> streams = openStreams.stream()
-                .sorted(Comparator.comparing(StreamConnection::getRuleSet))
-                .toList();
-        long periodMillis = Math.min(MAX_NOTICE_PERIOD_MILLIS, streams.size() * MAX_NOTICE_INTERVAL_MILLIS);
+        List<StreamConnection> streams = List.copyOf(openStreams);
+        notices.scheduleNotices(streams, FIRST_NOTICE_MILLIS);
         CompletableFuture<?>[] closures = new CompletableFuture<?>[streams.size()];
         for (int index = 0; index < closures.length; index++) {
             var closure = new CompletableFuture<Void>();
             closures[index] = closure;
             streams.get(index).channel.closeFuture().addListener(ignored -> closure.complete(null));
-            scheduleNotice(streams.get(index), FIRST_NOTICE_MILLIS + periodMillis * index / closures.length);
         }
         Futures.logFailure(CompletableFuture.allOf(closures)
                 .thenRunAsync(
                         () -> {
                             acceptsStreams = false;
-                            boolean mayHaveIdleSocket = !isCancelled;
+                            boolean mayHaveIdleSocket = !notices.isCancelled();
                             while (mayHaveIdleSocket) {
                                 mayHaveIdleSocket = idleSockets.closeOldest();
                             }
@@ -79,23 +70,13 @@ final class Drain {
         if (!acceptsStreams) {
             return false;
         }
-        scheduleNotice(stream, GRACE_MILLIS);
+        notices.scheduleNotice(stream, GRACE_MILLIS);
         return true;
     }
 
     /** Keeps the clients that have not been asked yet. */
     void cancel() {
-        isCancelled = true;
-    }
-
-    private void scheduleNotice(StreamConnection stream, long delayMillis) {
-        Runnable notice = () -> {
-            if (!isCancelled) {
-                stream.requestReconnect(CAUSE);
-                stream.scheduleClose(RECONNECT_TIMEOUT_MILLIS);
-            }
-        };
-        PeriodicTasks.scheduleOnce(stream.channel.eventLoop(), notice, delayMillis, MILLISECONDS);
+        notices.cancel();
     }
 
     private void pollSockets(IntSupplier socketCount, int remainingCount) {

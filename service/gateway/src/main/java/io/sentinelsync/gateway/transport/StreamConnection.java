@@ -47,7 +47,7 @@ abstract class StreamConnection implements SessionOutput {
     /** Until the token has this long left, any line serves as a keepalive. */
     private static final int EXPIRY_NOTICE_SECONDS = 60;
 
-    private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
+    static final long CLOSE_TIMEOUT_MILLIS = 2_000;
     private static final long MAX_START_DELAY_MILLIS = 10_000;
 
     /** By default the kernel accepts up to 4 MiB that it cannot send yet. This limit does not count data in flight, so it caps no bandwidth. */
@@ -255,6 +255,16 @@ abstract class StreamConnection implements SessionOutput {
     /** Requires an open session. Thread-safe. */
     final Session.Progress getSessionProgress() {
         return requireNonNull(session).getProgress();
+    }
+
+    /** Returns whether the session is admitted to a stream from which this node receives nothing. Thread-safe. */
+    final boolean hasSilentFeed() {
+        Session opened = session;
+        if (opened == null) {
+            return false;
+        }
+        Session.Progress progress = opened.getProgress();
+        return progress.stream() != null && !progress.isFeedLive();
     }
 
     /** Thread-safe. */

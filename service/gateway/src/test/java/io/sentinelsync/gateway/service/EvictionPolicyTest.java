@@ -1,95 +1,120 @@
 package io.sentinelsync.gateway.service;
 
+import static io.sentinelsync.gateway.service.EvictionPolicy.Action.CLOSE_UNSERVED_STREAMS;
+import static io.sentinelsync.gateway.service.EvictionPolicy.Action.EVICT_CLIENTS;
+import static io.sentinelsync.gateway.service.EvictionPolicy.Action.KEEP_CLIENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.gateway.service.EvictionPolicy.Action;
+import io.sentinelsync.gateway.service.EvictionPolicy.PeerCounts;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
+/** The cluster has twelve gateways. */
 class EvictionPolicyTest {
     private static final int MAX_TICKS = 1000;
+    private static final PeerCounts SILENT_PEERS = new PeerCounts(11, 0, 0);
 
     private final EvictionPolicy policy = new EvictionPolicy();
+    private PeerCounts peers = SILENT_PEERS;
     private long nowMillis;
+    private long tickMillis = 100;
     private boolean isAuthenticated = true;
+
+    @Test
+    void evictsSoonWhileLoadBalancerReportsReadyMajority() {
+        assertThat(countTicksBefore(EVICT_CLIENTS, 6)).isEqualTo(5);
+    }
+
+    @Test
+    void evictsLaterWhileMajorityAnswersThatItIsReady() {
+        peers = new PeerCounts(11, 6, 0);
+
+        assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(30);
+    }
+
+    @Test
+    void neverEvictsWithoutReadyMajority() {
+        assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(MAX_TICKS);
+        peers = new PeerCounts(11, 5, 0);
+        assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(MAX_TICKS);
+        assertThat(countTicksBefore(EVICT_CLIENTS, 5)).isEqualTo(MAX_TICKS);
+    }
+
+    @Test
+    void keepsClientsWhileNoNodeIsReadyAndWhileOtherNodesRecoverFirst() {
+        assertThat(countTicksBefore(EVICT_CLIENTS, 0)).isEqualTo(MAX_TICKS);
+        assertThat(countTicksBefore(EVICT_CLIENTS, 11)).isEqualTo(30);
+    }
+
+    @Test
+    void waitsLongerIfTheOnlyReadyNodeMayBeItself() {
+        peers = new PeerCounts(1, 0, 0);
+
+        assertThat(countTicksBefore(EVICT_CLIENTS, 1)).isEqualTo(30);
+    }
+
+    @Test
+    void doesNotEvictWhileItsOwnTicksAreLate() {
+        tickMillis = 400;
+        assertThat(countTicksBefore(EVICT_CLIENTS, 11)).isEqualTo(MAX_TICKS);
+
+        tickMillis = 100;
+        assertThat(countTicksBefore(EVICT_CLIENTS, 11)).isEqualTo(30);
+    }
+
+    @Test
+    void stopsEvictingWhenMajorityOrIsolationEnds() {
+        countTicksBefore(EVICT_CLIENTS, 11);
+        policy.recordReadyNodeCount(5, true);
+        assertThat(advanceTick(true)).isEqualTo(KEEP_CLIENTS);
+
+        assertThat(countTicksBefore(EVICT_CLIENTS, 11)).isEqualTo(30);
+        assertThat(advanceTick(false)).isEqualTo(KEEP_CLIENTS);
+        assertThat(advanceTick(true)).isEqualTo(KEEP_CLIENTS);
+    }
+
+    @Test
+    void closesUnservedStreamsOncePerTimeoutWhileItIsCutOff() {
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, null)).isEqualTo(300);
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, null)).isEqualTo(300);
+    }
+
+    @Test
+    void keepsUnservedStreamsWhileNoNodeIsKnownToBeReady() {
+        peers = new PeerCounts(11, 0, 6);
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, null)).isEqualTo(MAX_TICKS);
+
+        peers = SILENT_PEERS;
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, 0)).isEqualTo(MAX_TICKS);
+        // The last report expires.
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, null)).isEqualTo(49);
+    }
 
     @Test
     void boundsEachDelayByReportsWithoutAToken() {
         isAuthenticated = false;
 
-        assertThat(countTicksBeforeEviction(0)).isEqualTo(380);
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, 0)).isEqualTo(350);
         advanceTick(false);
-        assertThat(countTicksBeforeEviction(0)).isEqualTo(380);
+        assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, 0)).isEqualTo(350);
     }
 
-    @Test
-    void evictsSoonWhileOtherNodesAreReady() {
-        assertThat(countTicksBeforeEviction(2)).isEqualTo(5);
-    }
-
-    @Test
-    void keepsClientsWhileNoNodeIsReadyAndWhileOtherNodesRecoverFirst() {
-        assertThat(countTicksBeforeEviction(0)).isEqualTo(MAX_TICKS);
-        assertThat(countTicksBeforeEviction(2)).isEqualTo(30);
-    }
-
-    @Test
-    void waitsLongerIfTheOnlyReadyNodeMayBeItself() {
-        assertThat(countTicksBeforeEviction(1)).isEqualTo(30);
-    }
-
-    @Test
-    void waitsLongerAfterCpuStarvation() {
-        advanceTick(false);
-        nowMillis += 400;
-
-        assertThat(countTicksBeforeEviction(2)).isEqualTo(30);
-    }
-
-    @Test
-    void evictsAfterTimeoutWithoutLoadBalancer() {
-        assertThat(countTicksBeforeEviction(null)).isEqualTo(30);
-    }
-
-    @Test
-    void keepsClientsDuringPeerOutageUnlessLoadBalancerReportsReadyNodes() {
-        policy.setPeerOutage(true);
-
-        assertThat(countTicksBeforeEviction(null)).isEqualTo(MAX_TICKS);
-        assertThat(countTicksBeforeEviction(2)).isEqualTo(30);
-    }
-
-    @Test
-    void ignoresExpiredReport() {
-        policy.recordReadyNodeCount(0, true);
-
-        assertThat(countTicksBeforeEviction(null)).isEqualTo(80);
-    }
-
-    @Test
-    void evictsUntilIsolationEnds() {
-        countTicksBeforeEviction(2);
-        policy.recordReadyNodeCount(0, true);
-
-        assertThat(advanceTick(true)).isTrue();
-        assertThat(advanceTick(false)).isFalse();
-        assertThat(advanceTick(true)).isFalse();
-    }
-
-    private int countTicksBeforeEviction(@Nullable Integer readyNodeCount) {
+    private int countTicksBefore(Action expectedAction, @Nullable Integer readyNodeCount) {
         for (int tickCount = 0; tickCount < MAX_TICKS; tickCount++) {
             if (readyNodeCount != null) {
                 policy.recordReadyNodeCount(readyNodeCount, isAuthenticated);
             }
-            if (advanceTick(true)) {
+            if (advanceTick(true) == expectedAction) {
                 return tickCount;
             }
         }
         return MAX_TICKS;
     }
 
-    private boolean advanceTick(boolean isIsolated) {
-        nowMillis += 100;
-        return policy.shouldEvictClients(isIsolated, TimeUnit.MILLISECONDS.toNanos(nowMillis));
+    private Action advanceTick(boolean isIsolated) {
+        nowMillis += tickMillis;
+        return policy.selectAction(isIsolated, peers, TimeUnit.MILLISECONDS.toNanos(nowMillis));
     }
 }
