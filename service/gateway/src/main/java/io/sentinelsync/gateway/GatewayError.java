@@ -59,11 +59,15 @@ public enum GatewayError implements ErrorCode {
         return Enums.getIfPresent(GatewayError.class, failure.getCode()).or(GATEWAY_UNAVAILABLE);
     }
 
+    public static boolean isFromOtherModule(ServiceException failure) {
+        return !ServiceException.hasCode(failure, fromException(failure));
+    }
+
     /** Returns the message of {@code failure}, unless it comes from another module and may name internal addresses. */
     public static String describeForClient(ServiceException failure) {
-        return ServiceException.hasCode(failure, fromException(failure))
-                ? failure.getMessage()
-                : "The service is temporarily unavailable (%s). Retry the request.".formatted(failure.getCode());
+        return isFromOtherModule(failure)
+                ? "The service is temporarily unavailable (%s). Retry the request.".formatted(failure.getCode())
+                : failure.getMessage();
     }
 
     public ServiceException createException(String message) {

@@ -8,6 +8,7 @@ import io.sentinelsync.core.Json;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,18 @@ class GatewayLimitsTest {
             assertThat(response.statusCode()).isEqualTo(429);
             assertThat(response.body()).contains(limit);
             assertThat(stream.readCheckpoint()).isEmpty();
+        }
+    }
+
+    @Test
+    void holdsRefusalAtLimitOfNode() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxConnections", 1), null)) {
+            gateway.openStream("ben", "{}").readCheckpoint();
+            long startNanos = System.nanoTime();
+
+            assertThat(requestStream(gateway, "{}").statusCode()).isEqualTo(429);
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(10));
         }
     }
 

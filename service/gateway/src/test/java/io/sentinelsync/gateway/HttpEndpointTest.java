@@ -393,11 +393,18 @@ class HttpEndpointTest {
     }
 
     @Test
-    void sendsClientsElsewhereWhileTheClusterIsUnreachable() throws Exception {
+    void sendsClientsElsewhereWhileTheClusterIsUnreachableAndOtherNodesAreReady() throws Exception {
         HttpSyncStream stream = gateway.openStream("ana", "{}");
         stream.readCheckpoint();
 
         gateway.cluster.setReachable(false);
+        await().atMost(GatewayFixture.TIMEOUT.multipliedBy(4)).until(() -> {
+            gateway.service.recordReadyNodeCount(2, true);
+            return gateway.sendRequest(gateway.createRequest("/probes/readiness", "ana", null))
+                    .get()
+                    .body()
+                    .contains("Retry at another node");
+        });
 
         assertError(gateway.createRequest("/write-checkpoint2.json", "ana", null), 503, "cannot reach");
         assertThat(stream.readLine().required("token_expires_in").intValue()).isEqualTo(1);

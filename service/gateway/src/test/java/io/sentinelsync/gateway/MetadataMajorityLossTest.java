@@ -118,7 +118,7 @@ class MetadataMajorityLossTest {
 
         gateway.cluster.setRoute(MetadataRoute.UNKNOWN);
 
-        assertThat(streamEnd).succeedsWithin(GatewayFixture.TIMEOUT);
+        assertThat(streamEnd).succeedsWithin(GatewayFixture.TIMEOUT.multipliedBy(6));
     }
 
     private void silenceOtherGateway() {

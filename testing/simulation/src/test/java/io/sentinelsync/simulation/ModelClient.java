@@ -130,8 +130,7 @@ final class ModelClient {
             loop.scheduleTask(loop.drawDuration(1000), () -> sendRequest(sequence));
             return;
         }
-        var request = new Request(
-                gateway, gateway.actor.requestCheckpoint(ObservedRequest.computeUserKey(userId), loop.drawChance(0.5)));
+        var request = new Request(gateway, gateway.actor.requestCheckpoint(ObservedRequest.computeUserKey(userId)));
         ClientChecker requester = checker;
         requests.add(request);
         // A future would keep the checker's exception to itself, so the check is a task.

@@ -9,8 +9,8 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayLimits;
+import io.sentinelsync.gateway.sync.AdmissionSlots;
 import io.sentinelsync.gateway.sync.BucketBudget;
-import io.sentinelsync.gateway.sync.ConnectBudget;
 import io.sentinelsync.gateway.sync.PageCache;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
@@ -58,7 +58,7 @@ final class ModelGateway implements Feeds, BucketReader {
     private final Metadata.Subscription subscription;
     private final BucketBudget bucketBudget = new BucketBudget(GatewayLimits.createDefault());
     private final Map<ShardId, Long> feedResumeNanos = new HashMap<>();
-    private final ConnectBudget connectBudget = new ConnectBudget(1);
+    private final AdmissionSlots admissionSlots = new AdmissionSlots(1);
 
     /** The metadata of {@code node} must have the rule set. */
     ModelGateway(ModelCluster cluster, ModelSentinelWriter node) {
@@ -81,7 +81,7 @@ final class ModelGateway implements Feeds, BucketReader {
                 GatewayLimits.createDefault(),
                 new SendBudget(1 << 20),
                 bucketBudget,
-                connectBudget,
+                admissionSlots,
                 new PageCache(1 << 20),
                 failure -> {});
         actor = RuleSetActor.start(
@@ -203,7 +203,7 @@ final class ModelGateway implements Feeds, BucketReader {
 
     private void handleTimer() {
         bucketBudget.onTimer();
-        connectBudget.onTimer(0);
+        admissionSlots.onTimer(0);
         actor.onTimer();
         process.scheduleTask(RuleSetActor.TICK_INTERVAL.toNanos(), this::handleTimer);
     }

@@ -21,8 +21,11 @@ final class EvictionPolicy {
         EVICT_CLIENTS
     }
 
-    /** Of the {@code totalCount} other gateways, {@code readyCount} have answered that they are ready, and {@code unreadyCount} the opposite. */
-    record PeerCounts(int totalCount, int readyCount, int unreadyCount) {}
+    /**
+     * Of the {@code totalCount} other gateways, {@code reachableCount} answer heartbeats. Of those, {@code readyCount} have answered that
+     * they are ready, and {@code unreadyCount} the opposite.
+     */
+    record PeerCounts(int totalCount, int reachableCount, int readyCount, int unreadyCount) {}
 
     /** The time after which an SDK would leave a node that sends nothing at all. */
     static final int UNSERVED_TIMEOUT_TICKS = 300;
@@ -32,6 +35,12 @@ final class EvictionPolicy {
 
     /** Covers the differences between nodes that recover from the same outage. */
     private static final int LONG_DELAY_TICKS = FailureTimeouts.scaleCount(30);
+
+    /**
+     * Applies while the node reaches half of the other gateways. It then has a partial partition, or is overloaded and its reads are
+     * only late. The two differ only in that an overload lets some read through, which restarts this delay.
+     */
+    private static final int REACHABLE_DELAY_TICKS = 150;
 
     /** How long a report of the load balancer, or a sign of an outage of all nodes, stays valid. */
     private static final int EVIDENCE_TICKS = 50;
@@ -100,8 +109,10 @@ final class EvictionPolicy {
                 isIsolated && !lacksReadyNode && (isMajorityReported || 2 * peers.readyCount() > peers.totalCount());
         evidenceTicks = hasEvidence && !isLate ? evidenceTicks + 1 : 0;
         boolean isConfirmed = isMajorityReported && reportedCount > 1 && tickCount > outageExpiryTick;
+        int cutOffDelayTicks = isConfirmed ? SHORT_DELAY_TICKS : LONG_DELAY_TICKS;
+        boolean isCutOff = 2 * peers.reachableCount() < peers.totalCount();
         isEvicting =
-                hasEvidence && (isEvicting || evidenceTicks > (isConfirmed ? SHORT_DELAY_TICKS : LONG_DELAY_TICKS));
+                hasEvidence && (isEvicting || evidenceTicks > (isCutOff ? cutOffDelayTicks : REACHABLE_DELAY_TICKS));
         if (isEvicting) {
             return Action.EVICT_CLIENTS;
         }

@@ -21,9 +21,9 @@ import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.GatewayStatistics;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.auth.TokenVerifier;
+import io.sentinelsync.gateway.sync.AdmissionSlots;
 import io.sentinelsync.gateway.sync.BucketBudget;
 import io.sentinelsync.gateway.sync.BucketResolver;
-import io.sentinelsync.gateway.sync.ConnectBudget;
 import io.sentinelsync.gateway.sync.PageCache;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
@@ -113,7 +113,7 @@ public final class GatewayService implements AutoCloseable {
                 settings.limits(),
                 new SendBudget(maxBufferedBytes),
                 new BucketBudget(settings.limits()),
-                new ConnectBudget(Runtime.getRuntime().availableProcessors()),
+                new AdmissionSlots(Runtime.getRuntime().availableProcessors()),
                 new PageCache(maxBufferedBytes / 2),
                 new FailureCounter(
                         meters,
@@ -286,8 +286,8 @@ public final class GatewayService implements AutoCloseable {
 
     private void onTimer() {
         environment.bucketBudget().onTimer();
-        environment.connectBudget().onTimer(System.nanoTime() - nextTickNanos);
-        // The first actor can take the tick's whole budgets, so the order varies.
+        environment.admissionSlots().onTimer(System.nanoTime() - nextTickNanos);
+        // The first actor can take the tick's whole work budget, so the order varies.
         List<RuleSetActor> shuffledActors = new ArrayList<>(actors.values());
         Collections.shuffle(shuffledActors);
         shuffledActors.forEach(RuleSetActor::onTimer);

@@ -9,8 +9,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.core.PeriodicTasks;
-import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewaySettings;
+import io.sentinelsync.gateway.OverloadException;
 import io.sentinelsync.rpc.Transports;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -56,7 +56,7 @@ final class GatewayThreads implements AutoCloseable {
                 new LinkedBlockingQueue<>(MAX_QUEUED_SIGNATURES),
                 new DefaultThreadFactory(threadName, true),
                 (task, executor) -> {
-                    throw GatewayError.LIMIT_EXCEEDED.createException(
+                    throw new OverloadException(
                             "This node has %d signatures to verify. Retry later.".formatted(MAX_QUEUED_SIGNATURES));
                 });
     }

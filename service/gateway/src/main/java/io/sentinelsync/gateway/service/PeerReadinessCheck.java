@@ -47,6 +47,9 @@ final class PeerReadinessCheck {
                         && node.acceptsPlacement()
                         && !node.id().equals(cluster.nodeId()))
                 .toList();
+        List<NodeRecord> reachablePeers = peers.stream()
+                .filter(node -> cluster.liveness().isAlive(node.id()))
+                .toList();
         ticksUntilQuery = Math.max(0, ticksUntilQuery - 1);
         if (!isEnabled) {
             query = completedFuture(List.of());
@@ -55,12 +58,11 @@ final class PeerReadinessCheck {
             answers = query.join();
             if (ticksUntilQuery == 0) {
                 ticksUntilQuery = QUERY_INTERVAL_TICKS;
-                query = Futures.collectResults(peers.stream()
-                        .filter(node -> cluster.liveness().isAlive(node.id()))
+                query = Futures.collectResults(reachablePeers.stream()
                         .map(node -> cluster.rpc().call(node.address(), GET_READINESS, true, TIMEOUT)));
             }
         }
         int readyCount = Collections.frequency(answers, true);
-        return new PeerCounts(peers.size(), readyCount, answers.size() - readyCount);
+        return new PeerCounts(peers.size(), reachablePeers.size(), readyCount, answers.size() - readyCount);
     }
 }

@@ -1,7 +1,7 @@
 package io.sentinelsync.gateway.sync;
 
-import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayLimits;
+import io.sentinelsync.gateway.OverloadException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -43,7 +43,7 @@ public final class BucketBudget {
     /** Changes one session's reservation. Throws LIMIT_EXCEEDED, and changes nothing, if an increase does not fit. */
     void resizeReservation(long previousCount, long newCount) {
         if (!tryResizeReservation(previousCount, newCount)) {
-            throw GatewayError.LIMIT_EXCEEDED.createException(
+            throw new OverloadException(
                     "This node cannot hold a connection with bucketCount=%d within maxBuckets=%d. Retry at another node."
                             .formatted(newCount, maxBuckets));
         }

@@ -36,6 +36,7 @@ final class BucketLoader {
     private final Consumer<Throwable> failureListener;
     private final Queue<Batch> waitingBatches = new ArrayDeque<>();
     private final List<Batch> failedBatches = new ArrayList<>();
+    private final ReadRetryTimer retryTimer = new ReadRetryTimer();
     private int activeBucketCount;
 
     BucketLoader(
@@ -56,8 +57,11 @@ final class BucketLoader {
         startBatches();
     }
 
-    /** Returns the buckets whose read failed since the last call. */
+    /** Returns the buckets whose read has failed, once their retry is due. Must be called at each tick. */
     Set<BucketState> takeFailedBuckets() {
+        if (!retryTimer.advanceTick(!failedBatches.isEmpty())) {
+            return Set.of();
+        }
         Set<BucketState> buckets = new LinkedHashSet<>();
         failedBatches.forEach(batch -> buckets.addAll(selectUnloaded(batch)));
         failedBatches.clear();

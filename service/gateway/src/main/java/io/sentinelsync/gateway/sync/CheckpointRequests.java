@@ -11,6 +11,7 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.OverloadException;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
@@ -44,12 +45,14 @@ final class CheckpointRequests {
     private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(500);
     private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+    /** Exceeds the time in which a lost request is resent and answered. */
+    private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
+
     private static final class PendingRequest {
         final long userKey;
         final long nonce;
         final long createdAtNanos;
         final CompletableFuture<Long> answer;
-        final boolean waitsForSnapshot;
         /** The first and last ID at which each stream committed the nonce. A resent nonce is in several bumps. */
         final Map<StreamId, Range<Long>> observedIds = new HashMap<>(4);
 
@@ -67,13 +70,11 @@ final class CheckpointRequests {
         /** When the first stream committed the nonce. */
         long observedAtNanos;
 
-        PendingRequest(
-                long userKey, long nonce, long nowNanos, CompletableFuture<Long> answer, boolean waitsForSnapshot) {
+        PendingRequest(long userKey, long nonce, long nowNanos, CompletableFuture<Long> answer) {
             this.userKey = userKey;
             this.nonce = nonce;
             this.createdAtNanos = nowNanos;
             this.answer = answer;
-            this.waitsForSnapshot = waitsForSnapshot;
             this.resendAtNanos = nowNanos + FIRST_RESEND_NANOS;
         }
     }
@@ -88,6 +89,9 @@ final class CheckpointRequests {
     /** One fence is requested at a time; a later tick repeats a request that has failed. */
     private CompletableFuture<?> fenceUpdate = CompletableFuture.allOf();
 
+    private long lastCheckpointId;
+    private long progressAtNanos;
+
     CheckpointRequests(SyncEnvironment environment, Executor actorExecutor, StreamRouter router) {
         this.actorExecutor = actorExecutor;
         this.environment = environment;
@@ -98,22 +102,33 @@ final class CheckpointRequests {
         return requestsByNonce.size();
     }
 
-    void addRequest(long userKey, CompletableFuture<Long> answer) {
-        addRequest(userKey, answer, false);
+    /**
+     * Returns whether the stream of the oldest request publishes checkpoints, but has been too far behind the source to reach that
+     * request. A stream that is stalled or takes a snapshot has no backlog in this sense. Must be called at each tick.
+     */
+    boolean detectBacklog(long nowNanos) {
+        if (requestsByNonce.isEmpty()) {
+            return false;
+        }
+        PendingRequest oldest = requestsByNonce.values().iterator().next();
+        long checkpointId = router.getView(getRoutedStream(oldest)).getHead().checkpointId();
+        if (checkpointId != lastCheckpointId) {
+            lastCheckpointId = checkpointId;
+            progressAtNanos = nowNanos;
+        }
+        return nowNanos - oldest.createdAtNanos > BACKLOG_NANOS && nowNanos - progressAtNanos < BACKLOG_NANOS;
     }
 
-    void addRequest(long userKey, CompletableFuture<Long> answer, boolean waitsForSnapshot) {
+    void addRequest(long userKey, CompletableFuture<Long> answer) {
         if (requestsByNonce.size() >= environment.limits().maxPendingRequests()) {
-            throw GatewayError.LIMIT_EXCEEDED.createException(
-                    "The node has maxPendingRequests=%d unanswered checkpoint requests."
-                            .formatted(requestsByNonce.size()));
+            throw new OverloadException("The node has maxPendingRequests=%d unanswered checkpoint requests."
+                    .formatted(requestsByNonce.size()));
         }
         var request = new PendingRequest(
                 userKey,
                 environment.nonceSource().getAsLong(),
                 environment.nanoClock().getAsLong(),
-                answer,
-                waitsForSnapshot);
+                answer);
         if (!completeIfDecided(request)) {
             requestsByNonce.put(request.nonce, request);
             sendRequest(request);
@@ -277,27 +292,20 @@ final class CheckpointRequests {
     }
 
     private boolean completeIfDecided(PendingRequest request) {
-        List<StreamId> awaitedStreams = listAwaitedStreams(request);
-        if (awaitedStreams.isEmpty()) {
+        boolean isDecided = listAwaitedStreams(request).isEmpty();
+        if (isDecided) {
             request.answer.complete(computeAnswer(request));
-            return true;
         }
-        // The snapshot of a stream to which the user is not routed ends in a bypass.
-        awaitedStreams.retainAll(List.of(getRoutedStream(request)));
-        // The scan for a change of rules is short, and an SDK would wait several seconds before it retries.
-        awaitedStreams.removeIf(
-                streamId -> router.getView(streamId).getHead().rules().isChanging());
-        return !request.waitsForSnapshot && failIfSnapshotting(request, awaitedStreams);
+        return isDecided;
     }
 
-    private boolean failIfSnapshotting(PendingRequest request, List<StreamId> awaitedStreams) {
+    private void failIfSnapshotting(PendingRequest request, List<StreamId> awaitedStreams) {
         StreamView view = findSnapshottingView(awaitedStreams);
         if (view != null) {
             request.answer.completeExceptionally(GatewayError.SNAPSHOT_IN_PROGRESS.createException(
                     "streamId=%s is %s and publishes no checkpoint until that ends. The edit stays unconfirmed; retry the request."
                             .formatted(view.getStreamId(), view.getHead().state())));
         }
-        return view != null;
     }
 
     private @Nullable StreamView findSnapshottingView(List<StreamId> streamIds) {

@@ -56,7 +56,7 @@ public final class RuleSetActor {
     private final StreamRouter router;
     private final CheckpointRequests requests;
     private final AdmissionBounds admissionBounds;
-    private final ConnectPacer connectPacer;
+    private final AdmissionQueue admissionQueue;
     private final RecentAnswers recentAnswers = new RecentAnswers();
     private final LargeResolutions largeResolutions;
     private final UserRateLimiter rateLimiter;
@@ -100,7 +100,7 @@ public final class RuleSetActor {
         this.router = new StreamRouter(routing, environment, scheduler, new ViewListener());
         this.requests = new CheckpointRequests(environment, scheduler, router);
         this.admissionBounds = new AdmissionBounds(environment, scheduler, router, requests);
-        this.connectPacer = new ConnectPacer(environment.connectBudget());
+        this.admissionQueue = new AdmissionQueue(environment, scheduler, router);
         this.largeResolutions = new LargeResolutions(environment, scheduler);
         this.workLimiter = new UserWorkLimiter(environment.limits().maxWorkPerUserPerSecond());
         this.rateLimiter = new UserRateLimiter(
@@ -134,30 +134,23 @@ public final class RuleSetActor {
         var session = new Session(this, user, request, output);
         ClientOrigin origin = ClientOrigin.fromPositions(request.positions());
         // Registering first means that a checkpoint request is either below the heads read next or seen in the feed.
-        Futures.logFailure(Futures.composeAsync(() -> registerSession(session), scheduler::executeInBackground)
-                .thenCompose(ignored -> environment.metadataReader().get())
-                .thenCompose(metadata -> requestCheckpointIfMoved(session.getUserKey(), origin, metadata))
-                .thenCompose(metadata -> readHeadsAndAdmit(session, origin, metadata))
-                .exceptionallyAsync(
-                        failure -> {
-                            session.fail(ServiceException.from(failure));
-                            return null;
-                        },
-                        scheduler));
+        scheduler.executeInBackground(() -> {
+            try {
+                registerSession(session, origin);
+            } catch (RuntimeException e) {
+                session.fail(ServiceException.from(e));
+            }
+        });
         return session;
     }
 
-    /**
-     * Returns the ID of a checkpoint that includes every source write acknowledged before the call.
-     *
-     * @param waitsForSnapshot whether a snapshot fails the request only at its timeout, instead of at once
-     */
-    public CompletableFuture<Long> requestCheckpoint(long userKey, boolean waitsForSnapshot) {
+    /** Returns the ID of a checkpoint that includes every source write acknowledged before the call. */
+    public CompletableFuture<Long> requestCheckpoint(long userKey) {
         var answer = new CompletableFuture<Long>();
         scheduler.execute(() -> {
             try {
                 admitRequest(userKey);
-                requests.addRequest(userKey, answer, waitsForSnapshot);
+                requests.addRequest(userKey, answer);
                 router.getViews().forEach(view -> view.prioritizeUser(userKey, answer));
             } catch (RuntimeException e) {
                 answer.completeExceptionally(e);
@@ -227,7 +220,7 @@ public final class RuleSetActor {
                 return;
             }
             closeSessionsIfRefused();
-            connectPacer.onTick();
+            admissionQueue.onTick(requests.detectBacklog(environment.nanoClock().getAsLong()));
             recentAnswers.onTick();
             router.onTick();
             admissionBounds.onTick(environment.nanoClock().getAsLong());
@@ -330,7 +323,7 @@ public final class RuleSetActor {
 
     void removeSession(Session session) {
         sessionsByUser.remove(session.getUserKey(), session);
-        connectPacer.removeSession(session);
+        admissionQueue.removeSession(session);
         largeResolutions.removeSession(session);
         opIdsAboveHead.remove(session);
     }
@@ -371,8 +364,7 @@ public final class RuleSetActor {
         List.copyOf(sessionsByUser.values()).forEach(session -> session.fail(failure));
     }
 
-    /** Completes when {@code session} may start its reads. */
-    private CompletableFuture<Void> registerSession(Session session) {
+    private void registerSession(Session session, ClientOrigin origin) {
         admitRequest(session.getUserKey());
         List<Session> userSessions = sessionsByUser.get(session.getUserKey());
         int maxConnections = environment.limits().maxConnectionsPerUser();
@@ -383,29 +375,48 @@ public final class RuleSetActor {
         }
         session.reserveMemory(0);
         userSessions.add(session);
-        CompletableFuture<Void> start = connectPacer.awaitStart(session);
         long answeredCheckpointId = recentAnswers.getCheckpointId(session.getUserKey());
         if (answeredCheckpointId > 0) {
-            confirmCheckpoint(session, answeredCheckpointId);
+            session.confirmCheckpoint(answeredCheckpointId);
         }
-        return start;
+        admissionQueue.addSession(
+                session,
+                answeredCheckpointId > 0,
+                () -> environment
+                        .metadataReader()
+                        .get()
+                        .thenCompose(metadata -> origin.isForeign(name, metadata)
+                                ? CompletableFuture.runAsync(() -> admitMovedSession(session, origin), scheduler)
+                                : readHeadsAndAdmit(session, origin, metadata)));
     }
 
     private void confirmCheckpoint(Session session, long checkpointId) {
         session.confirmCheckpoint(checkpointId);
-        connectPacer.expediteSession(session);
+        admissionQueue.expediteSession(session);
     }
 
     /**
-     * Completes with current metadata once the heads cover what a client that moves from another service or rule set may have
-     * seen or written there. An older first checkpoint would revert the client's edits.
+     * Admits a client that moves from another service or rule set once the heads cover what it may have seen or written there.
+     * An older first checkpoint would revert the client's edits. That wait can be long, so the session has no slot meanwhile.
      */
-    private CompletableFuture<MetadataView> requestCheckpointIfMoved(
-            long userKey, ClientOrigin origin, MetadataView metadata) {
-        return origin.isForeign(name, metadata)
-                ? requestCheckpoint(userKey, false)
-                        .thenCompose(ignored -> environment.metadataReader().get())
-                : CompletableFuture.completedFuture(metadata);
+    private void admitMovedSession(Session session, ClientOrigin origin) {
+        admissionQueue.removeSession(session);
+        Futures.onCompletion(
+                requestCheckpoint(session.getUserKey()),
+                (checkpointId, failure) -> {
+                    if (failure != null) {
+                        session.fail(ServiceException.from(failure));
+                    } else if (!session.isClosed()) {
+                        admissionQueue.addSession(
+                                session,
+                                true,
+                                () -> environment
+                                        .metadataReader()
+                                        .get()
+                                        .thenCompose(metadata -> readHeadsAndAdmit(session, origin, metadata)));
+                    }
+                },
+                scheduler);
     }
 
     private CompletableFuture<Void> readHeadsAndAdmit(Session session, ClientOrigin origin, MetadataView metadata) {

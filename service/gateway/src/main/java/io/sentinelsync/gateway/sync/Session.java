@@ -61,6 +61,7 @@ public final class Session {
     private boolean isResponseScheduled;
     private boolean isResponseStarted;
     private boolean isBufferingLimited;
+    private boolean isStarting = true;
 
     Session(RuleSetActor actor, AuthenticatedUser user, StreamRequest request, SessionOutput output) {
         this.actor = actor;
@@ -166,6 +167,11 @@ public final class Session {
         return isCloseRequested || state == SessionState.CLOSED;
     }
 
+    /** Returns true until the session has sent its first lines, or waits for something other than its first reads. */
+    boolean isStarting() {
+        return isStarting && !isClosed();
+    }
+
     boolean isConfirmationDue() {
         return checkpoints.isConfirmationDue();
     }
@@ -238,6 +244,7 @@ public final class Session {
     }
 
     void sendLines(List<SyncLine> lines, boolean isBulk) {
+        isStarting = false;
         startResponse();
         SessionOutput.Priority livePriority =
                 isConfirmationDue() ? SessionOutput.Priority.CONFIRMATION : SessionOutput.Priority.LIVE;
@@ -266,7 +273,7 @@ public final class Session {
                     if (failure != null) {
                         actor.getEnvironment().readFailureListener().accept(failure);
                         abandonTransfer();
-                        actor.getScheduler().scheduleRetry(this);
+                        actor.getScheduler().scheduleReadRetry(this);
                         return;
                     }
                     // Continues at once, so that pages are always counted by a read queue or by the send budget.
@@ -317,6 +324,10 @@ public final class Session {
     private void runOrFail(Runnable step) {
         try {
             step.run();
+            isStarting = isStarting
+                    && (state == SessionState.LOADING_BUCKETS
+                            || state == SessionState.READING_STORAGE
+                            || !requireNonNull(view).hasHead());
             if (!isResponseStarted) {
                 startResponseOnceResolved();
             }

@@ -18,6 +18,8 @@ final class SessionScheduler extends SlicedWork implements Executor {
     private final Queue<Session> confirmationQueue = new ArrayDeque<>();
     private final Set<Session> runQueue = new LinkedHashSet<>();
     private final Set<Session> retryQueue = new LinkedHashSet<>();
+    private final Set<Session> readRetryQueue = new LinkedHashSet<>();
+    private final ReadRetryTimer readRetryTimer = new ReadRetryTimer();
     /** At most one task to open and one to close each connection. */
     private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
 
@@ -70,7 +72,16 @@ final class SessionScheduler extends SlicedWork implements Executor {
         retryQueue.add(session);
     }
 
+    /** Schedules {@code session}, whose storage read has failed, at one of the next ticks. */
+    void scheduleReadRetry(Session session) {
+        readRetryQueue.add(session);
+    }
+
     void onTick() {
+        if (readRetryTimer.advanceTick(!readRetryQueue.isEmpty())) {
+            scheduleSessions(readRetryQueue);
+            readRetryQueue.clear();
+        }
         scheduleSessions(retryQueue);
         retryQueue.clear();
     }

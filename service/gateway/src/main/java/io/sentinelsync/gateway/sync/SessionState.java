@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** What a session is waiting for. Operators see these names when they inspect a user. */
 enum SessionState {
-    /** The linearizable reads of the routing and the stream heads are in progress. */
+    /** The session is in the admission queue, or the linearizable reads of the routing and the stream heads are in progress. */
     CONNECTING,
     /** The stream has no checkpoint yet, or none as high as the client may have seen. */
     WAITING_FOR_CHECKPOINT,

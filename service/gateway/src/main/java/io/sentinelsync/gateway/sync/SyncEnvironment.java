@@ -39,6 +39,6 @@ public record SyncEnvironment(
         GatewayLimits limits,
         SendBudget sendBudget,
         BucketBudget bucketBudget,
-        ConnectBudget connectBudget,
+        AdmissionSlots admissionSlots,
         PageCache pageCache,
         Consumer<Throwable> readFailureListener) {}

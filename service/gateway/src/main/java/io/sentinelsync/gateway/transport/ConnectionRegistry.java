@@ -10,10 +10,12 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.OverloadException;
 import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.lang.management.ManagementFactory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,9 +24,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Counts a gateway's sockets and sync streams, decides whether it accepts more, and disconnects them in bulk. Thread-safe. */
 public final class ConnectionRegistry {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionRegistry.class);
+
     /** File descriptors that clients cannot take from logs and from connections to nodes and the source. */
     private static final long RESERVED_DESCRIPTORS = 1024;
 
@@ -38,6 +44,11 @@ public final class ConnectionRegistry {
     private final Map<EventLoop, KeepaliveTimer> keepaliveTimers = new ConcurrentHashMap<>();
     private final LoopAffinity loopAffinity = new LoopAffinity(streams::size);
     private final EvictableSockets idleSockets = new EvictableSockets();
+    private final HeldRefusals heldRefusals = new HeldRefusals();
+
+    /** The sockets of unanswered checkpoint requests. During a snapshot, every client that has edited keeps one. */
+    private final EvictableSockets requestSockets = new EvictableSockets();
+
     private final AtomicInteger socketCount = new AtomicInteger();
     private final int maxConnections;
     private final long descriptorLimit;
@@ -65,13 +76,39 @@ public final class ConnectionRegistry {
         reserveDescriptors(0);
     }
 
-    /** Leaves file descriptors for {@code databaseCount} databases, because one that cannot open a file stops the node. */
+    /**
+     * Leaves file descriptors for {@code databaseCount} databases, because one that cannot open a file stops the node. If that lowers
+     * the limit below the number of streams, the newest streams are closed.
+     */
     public void reserveDescriptors(long databaseCount) {
+        long previousMaxCount = maxStreamCount;
         long reservedCount = RESERVED_DESCRIPTORS + databaseCount * RocksResources.MAX_OPEN_FILES_PER_DATABASE;
         long availableDescriptors = descriptorLimit - Math.min(reservedCount, descriptorLimit - descriptorLimit / 8);
         // The difference between the two limits is for checkpoint requests and probes.
         maxSocketCount = Math.min(availableDescriptors, 2L * maxConnections + RESERVED_DESCRIPTORS);
         maxStreamCount = Math.min(maxConnections, maxSocketCount - maxSocketCount / 50);
+        if (maxStreamCount < previousMaxCount) {
+            closeExcessStreams();
+        }
+    }
+
+    private void closeExcessStreams() {
+        List<StreamConnection> excess = streams.stream()
+                .sorted(Comparator.comparingLong(stream -> stream.arrivedAtNanos))
+                .skip(maxStreamCount)
+                .toList();
+        if (excess.isEmpty()) {
+            return;
+        }
+        LOG.warn(
+                "{}: This node closes streamCount={} sync streams, because its stream shards need their file descriptors. Remedy: raise descriptorLimit={}, or add gateways.",
+                GatewayError.LIMIT_EXCEEDED,
+                excess.size(),
+                descriptorLimit);
+        new ReconnectNotices(
+                        "The node asked the client to reconnect, because it needed file descriptors for new stream shards.",
+                        StreamConnection.CLOSE_TIMEOUT_MILLIS)
+                .scheduleNotices(excess, 0);
     }
 
     public LoopAffinity getLoopAffinity() {
@@ -135,7 +172,7 @@ public final class ConnectionRegistry {
         if (current == null) {
             current = new Drain();
             drain = current;
-            current.start(streams, idleSockets, socketCount::get);
+            current.start(streams, () -> heldRefusals.releaseOldest() || idleSockets.closeOldest(), socketCount::get);
         }
         return current.getCompletion();
     }
@@ -195,13 +232,33 @@ public final class ConnectionRegistry {
         return GatewayError.GATEWAY_UNAVAILABLE.createException("This node is draining. Retry at another node.");
     }
 
-    /** Counts {@code channel} until it closes. Returns false if it is beyond the limit and no idle socket can be closed. */
+    /** Counts {@code channel} until it closes. Returns false if it is beyond the limit and no other socket can make room. */
     boolean addSocket(Channel channel) {
         channel.closeFuture().addListener(ignored -> {
             socketCount.decrementAndGet();
             idleSockets.removeSocket(channel);
         });
-        return socketCount.incrementAndGet() <= maxSocketCount || idleSockets.closeOldest();
+        // Streams above their limit are about to close, and do not count against the share of requests and probes.
+        long excessCount = Math.max(0, streams.size() - maxStreamCount);
+        return socketCount.incrementAndGet() <= maxSocketCount + excessCount
+                || heldRefusals.releaseOldest()
+                || idleSockets.closeOldest()
+                || requestSockets.closeOldest();
+    }
+
+    /** Runs {@code sender}, which reports {@code failure}, at once or as one of the {@link HeldRefusals}. Must be called on the channel's event loop. */
+    void sendRefusal(Channel channel, ServiceException failure, long arrivedAtNanos, Runnable sender) {
+        if (HeldRefusals.needsHold(failure) && isClusterReachable && drain == null) {
+            heldRefusals.holdRefusal(channel, arrivedAtNanos, sender);
+        } else {
+            sender.run();
+        }
+    }
+
+    /** Lets a new socket displace {@code channel} until {@code answer} completes. */
+    void awaitAnswer(Channel channel, CompletableFuture<?> answer) {
+        requestSockets.putSocket(channel, 0);
+        Futures.onCompletion(answer, (ignored, failure) -> requestSockets.removeSocket(channel));
     }
 
     /**
@@ -237,7 +294,7 @@ public final class ConnectionRegistry {
                 throw createDrainingError();
             }
             if (streams.size() > maxStreamCount) {
-                throw GatewayError.LIMIT_EXCEEDED.createException(
+                throw new OverloadException(
                         "This node has its limit of %d sync streams, set by maxConnections or its file descriptors. Retry at another node."
                                 .formatted(maxStreamCount));
             }

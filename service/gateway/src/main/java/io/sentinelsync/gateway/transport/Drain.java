@@ -3,11 +3,11 @@ package io.sentinelsync.gateway.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sentinelsync.core.Futures;
-import io.sentinelsync.rpc.EvictableSockets;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -38,7 +38,8 @@ final class Drain {
     private final ReconnectNotices notices = new ReconnectNotices(CAUSE, RECONNECT_TIMEOUT_MILLIS);
     private volatile boolean acceptsStreams = true;
 
-    void start(Collection<StreamConnection> openStreams, EvictableSockets idleSockets, IntSupplier socketCount) {
+    /** {@code idleSocketCloser} closes one socket that has no request in progress, and returns false if there is none. */
+    void start(Collection<StreamConnection> openStreams, BooleanSupplier idleSocketCloser, IntSupplier socketCount) {
         List<StreamConnection> streams = List.copyOf(openStreams);
         notices.scheduleNotices(streams, FIRST_NOTICE_MILLIS);
         CompletableFuture<?>[] closures = new CompletableFuture<?>[streams.size()];
@@ -53,7 +54,7 @@ final class Drain {
                             acceptsStreams = false;
                             boolean mayHaveIdleSocket = !notices.isCancelled();
                             while (mayHaveIdleSocket) {
-                                mayHaveIdleSocket = idleSockets.closeOldest();
+                                mayHaveIdleSocket = idleSocketCloser.getAsBoolean();
                             }
                             pollSockets(socketCount, MAX_POLL_COUNT);
                         },

@@ -55,6 +55,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     private @Nullable String userId;
 
     private long requestBytes;
+    private long arrivedAtNanos;
 
     private HttpRequestHandler(
             Channel channel, TransportContext context, UploadLimiter uploadLimiter, Supplier<RequestQueues> queues) {
@@ -126,6 +127,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             return;
         }
         cancelRequestWait();
+        arrivedAtNanos = System.nanoTime();
         requestBytes = uploadLimiter.getBufferedBytes();
         uploadLimiter.releaseBytes();
         try {
@@ -149,7 +151,6 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
             sendResponse(request, HttpResponses.createPreflight());
             return;
         }
-        long arrivedAtNanos = System.nanoTime();
         byte[] body = ByteBufUtil.getBytes(request.content());
         String route = path.method() + " " + path.route();
         switch (route) {
@@ -165,11 +166,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                         queues.get().connects());
             case "GET " + RequestPath.WRITE_CHECKPOINT ->
                 runIfAuthenticated(
-                        request,
-                        true,
-                        caller -> answerCheckpointRequest(request, caller, "write_checkpoint", false, arrivedAtNanos));
-            // An SDK that uses this route posts to it on every connect, and closes its sync stream if that fails.
-            // Were the request refused at once during a snapshot, the client could not download the last checkpoint.
+                        request, true, caller -> answerCheckpointRequest(request, caller, "write_checkpoint"));
             case "POST " + RequestPath.CHECKPOINT_REQUEST ->
                 runIfAuthenticated(
                         request,
@@ -180,8 +177,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                                         caller,
                                         body.length,
                                         () -> RequestParser.parseCheckpointRequestId(parseBody(request, body))),
-                                requestId -> answerCheckpointRequest(
-                                        request, caller, "checkpoint_request_id", true, arrivedAtNanos)));
+                                requestId -> answerCheckpointRequest(request, caller, "checkpoint_request_id")));
             case "GET /probes/startup", "GET /probes/liveness" -> sendJson(request, Map.of("started", true));
             case "GET /probes/readiness" -> answerReadinessProbe(request);
             default -> throw GatewayError.ROUTE_NOT_FOUND.createException("There is no route %s.".formatted(route));
@@ -246,16 +242,16 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                 RequestPath.parse(request).ruleSet(), request.headers().get(HttpHeaderNames.AUTHORIZATION), isUrgent);
     }
 
-    private void answerCheckpointRequest(
-            HttpRequest request, Caller caller, String field, boolean waitsForSnapshot, long arrivedAtNanos) {
+    private void answerCheckpointRequest(HttpRequest request, Caller caller, String field) {
         context.connections().checkClusterReachable();
         CompletableFuture<Long> answer =
-                caller.actor().requestCheckpoint(caller.user().computeUserKey(), waitsForSnapshot);
+                caller.actor().requestCheckpoint(caller.user().computeUserKey());
         // During an outage, every retry of a client would otherwise stay pending and be resent until its own timeout.
         ChannelFutureListener abandonment =
                 closed -> answer.completeExceptionally(GatewayError.CHECKPOINT_REQUEST_TIMEOUT.createException(
                         "The client closed its connection before the answer."));
         channel.closeFuture().addListener(abandonment);
+        context.connections().awaitAnswer(channel, answer);
         Futures.onCompletion(
                 answer,
                 (checkpointId, failure) -> channel.closeFuture().removeListener(abandonment),
@@ -282,7 +278,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
 
     private void sendError(HttpMessage request, ServiceException failure) {
         context.recordFailure(userId, failure);
-        sendResponse(request, HttpResponses.createError(failure));
+        context.connections()
+                .sendRefusal(
+                        channel,
+                        failure,
+                        arrivedAtNanos,
+                        () -> sendResponse(request, HttpResponses.createError(failure)));
     }
 
     private void sendResponse(HttpMessage request, FullHttpResponse response) {

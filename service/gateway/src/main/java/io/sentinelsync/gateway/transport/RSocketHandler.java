@@ -53,6 +53,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     private final RequestQueue connectQueue;
     private final Runnable requestWaitCanceller;
     private final boolean isCompressionEnabled;
+    private final long arrivedAtNanos = System.nanoTime();
     /** Null before SETUP. */
     private @Nullable CompletableFuture<Caller> authentication;
 
@@ -315,7 +316,12 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
 
     private void failConnection(int streamId, ServiceException failure) {
         recordFailure(failure);
-        sendAndClose(createMessage(channel, RSocketFrame.createError(streamId, failure)));
+        context.connections()
+                .sendRefusal(
+                        channel,
+                        failure,
+                        arrivedAtNanos,
+                        () -> sendAndClose(createMessage(channel, RSocketFrame.createError(streamId, failure))));
     }
 
     private void recordFailure(ServiceException failure) {

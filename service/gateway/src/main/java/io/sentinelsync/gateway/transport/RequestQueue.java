@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
-import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.OverloadException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ final class RequestQueue extends EventLoopWork {
         long nowNanos = nanoClock.getAsLong();
         long waitNanos = requests.isEmpty() ? 0 : nowNanos - requests.element().queuedAtNanos();
         if (queuedBytes > MAX_QUEUED_BYTES || (waitNanos > MAX_WAIT_NANOS && requests.size() >= MIN_OVERLOAD_LENGTH)) {
-            return CompletableFuture.failedFuture(GatewayError.LIMIT_EXCEEDED.createException(
+            return CompletableFuture.failedFuture(new OverloadException(
                     "This node is overloaded: requestCount=%d requests have waited for up to %d ms. Retry later."
                             .formatted(requests.size(), NANOSECONDS.toMillis(waitNanos))));
         }

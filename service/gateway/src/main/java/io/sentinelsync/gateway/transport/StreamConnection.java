@@ -50,6 +50,9 @@ abstract class StreamConnection implements SessionOutput {
     static final long CLOSE_TIMEOUT_MILLIS = 2_000;
     private static final long MAX_START_DELAY_MILLIS = 10_000;
 
+    /** Includes the wait for admission, and is below the SDKs' shortest timeout of 30 s. */
+    private static final long MAX_RESPONSE_DELAY_MILLIS = 26_000;
+
     /** By default the kernel accepts up to 4 MiB that it cannot send yet. This limit does not count data in flight, so it caps no bandwidth. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 32 * 1024;
 
@@ -76,6 +79,7 @@ abstract class StreamConnection implements SessionOutput {
     }
 
     final Channel channel;
+    final long arrivedAtNanos = System.nanoTime();
     private final TransportContext context;
     private final WriteScheduler writeScheduler;
     private final KeepaliveTimer.Entry keepalive;
@@ -102,6 +106,7 @@ abstract class StreamConnection implements SessionOutput {
     private boolean isStarted;
     private boolean isEncoding;
     private boolean isExpired;
+    private boolean hasLargeRequest;
 
     StreamConnection(Channel channel, TransportContext context, AuthenticatedUser user) {
         this.channel = channel;
@@ -135,6 +140,7 @@ abstract class StreamConnection implements SessionOutput {
             return;
         }
         ruleSet = caller.actor().getName();
+        hasLargeRequest = request.computeWeight() > 1;
         context.connections().addStream(this);
         Session opened = caller.actor().openSession(caller.user(), request, this);
         session = opened;
@@ -160,7 +166,9 @@ abstract class StreamConnection implements SessionOutput {
     public final void scheduleResponseStart() {
         channel.eventLoop().execute(() -> {
             if (!isStarted && channel.isActive()) {
-                startTimer = channel.eventLoop().schedule(this::ensureStarted, MAX_START_DELAY_MILLIS, MILLISECONDS);
+                long waitedMillis = NANOSECONDS.toMillis(System.nanoTime() - arrivedAtNanos);
+                long delayMillis = Math.min(MAX_START_DELAY_MILLIS, MAX_RESPONSE_DELAY_MILLIS - waitedMillis);
+                startTimer = channel.eventLoop().schedule(this::ensureStarted, delayMillis, MILLISECONDS);
             }
         });
     }
@@ -229,8 +237,17 @@ abstract class StreamConnection implements SessionOutput {
         closeCause = failure.getCode() + ": " + failure.getMessage();
         channel.eventLoop().execute(() -> {
             cancelTimers();
-            writeFailure(failure, isStarted).addListener(ChannelFutureListener.CLOSE);
-            scheduleClose();
+            Runnable sender = () -> {
+                writeFailure(failure, isStarted).addListener(ChannelFutureListener.CLOSE);
+                scheduleClose();
+            };
+            // No budget covers the memory of a failed session's request.
+            if (isStarted || hasLargeRequest) {
+                sender.run();
+            } else {
+                context.connections().removeStream(this);
+                context.connections().sendRefusal(channel, failure, arrivedAtNanos, sender);
+            }
         });
     }
 

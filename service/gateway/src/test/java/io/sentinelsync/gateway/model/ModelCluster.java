@@ -83,6 +83,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private double faultProbability;
     private int maxPageOperations = 3;
     private int storageReadCount;
+    private int headReadCount;
 
     /** {@code network} delivers each message, possibly late and out of order. */
     private int stampCount;
@@ -242,6 +243,10 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         return stampCount;
     }
 
+    public synchronized int getHeadReadCount() {
+        return headReadCount;
+    }
+
     public synchronized int getStorageReadCount() {
         return storageReadCount;
     }
@@ -282,6 +287,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private <T> CompletableFuture<T> readShard(ShardId shardId, Function<ModelStream, T> query) {
         StreamId streamId = shardId.getStreamId();
         return callRemotely(() -> {
+            headReadCount++;
             headReadActions.forEach(Runnable::run);
             headReadActions.clear();
             checkAvailable(!streamsWithoutQuorum.contains(streamId));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** The cluster has twelve gateways. */
 class EvictionPolicyTest {
     private static final int MAX_TICKS = 1000;
-    private static final PeerCounts SILENT_PEERS = new PeerCounts(11, 0, 0);
+    private static final PeerCounts SILENT_PEERS = new PeerCounts(11, 0, 0, 0);
 
     private final EvictionPolicy policy = new EvictionPolicy();
     private PeerCounts peers = SILENT_PEERS;
@@ -28,16 +28,18 @@ class EvictionPolicyTest {
     }
 
     @Test
-    void evictsLaterWhileMajorityAnswersThatItIsReady() {
-        peers = new PeerCounts(11, 6, 0);
+    void evictsOnlyAfterLongIsolationWhileItReachesTheReadyMajority() {
+        peers = new PeerCounts(11, 6, 6, 0);
 
-        assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(30);
+        assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(150);
+        advanceTick(false);
+        assertThat(countTicksBefore(EVICT_CLIENTS, 11)).isEqualTo(150);
     }
 
     @Test
     void neverEvictsWithoutReadyMajority() {
         assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(MAX_TICKS);
-        peers = new PeerCounts(11, 5, 0);
+        peers = new PeerCounts(11, 5, 5, 0);
         assertThat(countTicksBefore(EVICT_CLIENTS, null)).isEqualTo(MAX_TICKS);
         assertThat(countTicksBefore(EVICT_CLIENTS, 5)).isEqualTo(MAX_TICKS);
     }
@@ -50,7 +52,7 @@ class EvictionPolicyTest {
 
     @Test
     void waitsLongerIfTheOnlyReadyNodeMayBeItself() {
-        peers = new PeerCounts(1, 0, 0);
+        peers = new PeerCounts(1, 0, 0, 0);
 
         assertThat(countTicksBefore(EVICT_CLIENTS, 1)).isEqualTo(30);
     }
@@ -83,7 +85,7 @@ class EvictionPolicyTest {
 
     @Test
     void keepsUnservedStreamsWhileNoNodeIsKnownToBeReady() {
-        peers = new PeerCounts(11, 0, 6);
+        peers = new PeerCounts(11, 6, 0, 6);
         assertThat(countTicksBefore(CLOSE_UNSERVED_STREAMS, null)).isEqualTo(MAX_TICKS);
 
         peers = SILENT_PEERS;

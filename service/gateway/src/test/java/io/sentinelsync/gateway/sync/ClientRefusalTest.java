@@ -24,7 +24,7 @@ class ClientRefusalTest {
     @Test
     void sendsNoRowAndAnswersNoRequestUntilHoldEnds() {
         simulation.cluster.setClientRefusal(hold);
-        var answer = simulation.actors.get(0).requestCheckpoint(1, true);
+        var answer = simulation.actors.get(0).requestCheckpoint(1);
 
         connectClient();
 

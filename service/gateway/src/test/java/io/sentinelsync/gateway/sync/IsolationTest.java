@@ -162,7 +162,7 @@ class IsolationTest {
 
     @Test
     void startsLimitedNumberOfConnectsAtEachTick() {
-        int clientCount = 4 * ConnectPacer.MAX_CONNECTS_PER_TICK;
+        int clientCount = 4 * AdmissionQueue.MAX_CONNECTS_PER_TICK;
         StreamView view = simulation
                 .actors
                 .get(0)
@@ -171,7 +171,7 @@ class IsolationTest {
         List<SimulatedClient> clients = connectClients(clientCount);
 
         simulation.advanceTime(RuleSetActor.TICK_INTERVAL.toMillis() + 90);
-        assertThat(view.getSessions()).hasSizeBetween(2, ConnectPacer.MAX_CONNECTS_PER_TICK + 3);
+        assertThat(view.getSessions()).hasSizeBetween(2, AdmissionQueue.MAX_CONNECTS_PER_TICK + 3);
         simulation.deliverMessages();
         assertThat(clients).allMatch(client -> client.client.getCheckpointId() > 0);
     }

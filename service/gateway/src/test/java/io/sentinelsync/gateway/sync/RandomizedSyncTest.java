@@ -136,8 +136,7 @@ class RandomizedSyncTest {
                             syncClient,
                             simulation.source.getLastCheckpointId(),
                             selectRandom(simulation.actors)
-                                    .requestCheckpoint(
-                                            ObservedRequest.computeUserKey(syncClient.userId), edits.size() % 2 == 0)));
+                                    .requestCheckpoint(ObservedRequest.computeUserKey(syncClient.userId))));
                 case 7 -> syncClient.connectTo(selectRandom(simulation.actors));
                 case 8 -> syncClient.setPaused(random.nextInt(3) == 0);
                 case 11 ->

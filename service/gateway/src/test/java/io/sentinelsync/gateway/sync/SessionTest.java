@@ -252,9 +252,17 @@ class SessionTest {
 
         SimulatedClient ana = simulation.connectClient("ana");
         assertThat(ana.client.getCheckpointId()).isEqualTo(lastCheckpointId);
-        assertThat(simulation.requestCheckpoint("ana")).isCompletedExceptionally();
+        CompletableFuture<Long> expiredAnswer = simulation.requestCheckpoint("ana");
+        simulation.advanceTime(19_900);
+        assertThat(expiredAnswer).isNotDone();
+        CompletableFuture<Long> answer = simulation.requestCheckpoint("ana");
+        simulation.deliverMessages();
+        assertThatThrownBy(() -> expiredAnswer.getNow(0L))
+                .matches(failure -> ServiceException.hasCode(failure, GatewayError.SNAPSHOT_IN_PROGRESS));
         stream.finishResnapshot();
         simulation.publishCheckpoint();
+        simulation.publishCheckpoint();
+        assertThat(answer).isCompletedWithValueMatching(id -> id <= ana.client.getWriteCheckpointId());
 
         assertThat(ana.client.getRows()).hasSize(2);
         assertThat(ana.client.getOperationCount()).isEqualTo(2);

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs two gateways' actors against a {@link ModelCluster} on one thread, with seeded delays and a virtual clock. */
 final class Simulation {
-    /** With this many cores, the budget allows each actor its largest batch. */
+    /** With this many cores, the slots can grow to each actor's largest batch. */
     private static final int DEFAULT_CORE_COUNT = 20;
 
     private record Task(long dueMillis, long sequence, Runnable action) {}
@@ -32,7 +32,7 @@ final class Simulation {
     final ModelStream firstStream;
     final SendBudget sendBudget = new SendBudget(1 << 20);
     final BucketBudget bucketBudget;
-    final ConnectBudget connectBudget;
+    final AdmissionSlots admissionSlots;
     long tickDelayNanos;
     final List<RuleSetActor> actors = new ArrayList<>();
     /** The time that a worker takes for a large bucket resolution. */
@@ -55,7 +55,7 @@ final class Simulation {
     }
 
     Simulation(long seed, GatewayLimits limits, int coreCount) {
-        connectBudget = new ConnectBudget(coreCount);
+        admissionSlots = new AdmissionSlots(coreCount);
         bucketBudget = new BucketBudget(limits);
         random = new Random(seed);
         cluster = new ModelCluster(
@@ -79,7 +79,7 @@ final class Simulation {
                     limits,
                     sendBudget,
                     bucketBudget,
-                    connectBudget,
+                    admissionSlots,
                     new PageCache(1 << 20),
                     failure -> {});
             var actor = RuleSetActor.start(
@@ -134,7 +134,7 @@ final class Simulation {
 
     /** Requests a checkpoint at the gateway that {@link #connectClient} does not use. */
     CompletableFuture<Long> requestCheckpoint(String userId) {
-        CompletableFuture<Long> answer = actors.get(1).requestCheckpoint(ObservedRequest.computeUserKey(userId), false);
+        CompletableFuture<Long> answer = actors.get(1).requestCheckpoint(ObservedRequest.computeUserKey(userId));
         advanceTime(1);
         return answer;
     }
@@ -149,7 +149,7 @@ final class Simulation {
 
     private void tickActors() {
         bucketBudget.onTimer();
-        connectBudget.onTimer(tickDelayNanos);
+        admissionSlots.onTimer(tickDelayNanos);
         actors.forEach(RuleSetActor::onTimer);
         scheduleTask(RuleSetActor.TICK_INTERVAL.toMillis(), this::tickActors);
     }

@@ -125,7 +125,7 @@ class UnroutedStreamTest {
         // The gateway's copy of the metadata still shows the fence.
         oldStream.consumeEvents(Integer.MAX_VALUE);
         CompletableFuture<Long> answer =
-                simulation.actors.get(1).requestCheckpoint(ObservedRequest.computeUserKey("ana"), false);
+                simulation.actors.get(1).requestCheckpoint(ObservedRequest.computeUserKey("ana"));
         simulation.advanceTime(0);
         cluster.bumpSentinel();
         newStream.consumeEvents(Integer.MAX_VALUE);

@@ -2,30 +2,18 @@ package io.sentinelsync.gateway.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nimbusds.jose.jwk.OctetSequenceKey;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.core.trace.TraceLog;
-import io.sentinelsync.gateway.GatewayLimits;
-import io.sentinelsync.gateway.GatewaySettings;
-import io.sentinelsync.gateway.TokenSettings;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
-import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.protocol.SyncLine;
-import io.sentinelsync.gateway.sync.SendBudget;
 import io.sentinelsync.gateway.sync.SessionOutput.Priority;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +25,8 @@ class WriteSchedulerTest {
     private final EmbeddedChannel sharedChannel = new EmbeddedChannel();
     private final Queue<Runnable> workerTasks = new ArrayDeque<>();
     private final List<Integer> writeOrder = new ArrayList<>();
-    private final TransportContext context = createContext();
+    private final TransportContext context =
+            TransportContexts.createContext(new ConnectionRegistry(100_000), workerTasks::add);
     private final List<Connection> connections =
             IntStream.range(0, CONNECTION_COUNT).mapToObj(Connection::new).toList();
 
@@ -89,34 +78,6 @@ class WriteSchedulerTest {
         for (runLoopTasks(); !workerTasks.isEmpty(); runLoopTasks()) {
             workerTasks.remove().run();
         }
-    }
-
-    private TransportContext createContext() {
-        GatewaySettings settings = GatewaySettings.createDefault(
-                new Address("127.0.0.1", 0),
-                null,
-                "app",
-                new TokenSettings(
-                        List.of(new OctetSequenceKey.Builder(new byte[32])
-                                .build()
-                                .toJSONString()),
-                        List.of(),
-                        List.of(),
-                        false));
-        GatewayLimits limits = settings.limits();
-        return new TransportContext(
-                new TokenVerifier(settings, InstantSource.system(), Runnable::run, Runnable::run, Runnable::run),
-                Map.of(),
-                CompletableFuture::allOf,
-                new ConnectionRegistry(limits.maxConnections()),
-                new SendBudget(limits.maxBufferedBytes()),
-                new UploadBudget(limits),
-                new TransportMetrics(new SimpleMeterRegistry(), new TraceLog()),
-                new RefusedUsers(),
-                new UserHistory(limits.maxBufferedBytes()),
-                new DeliveryTrackers(limits.maxBufferedBytes()),
-                workerTasks::add,
-                limits);
     }
 
     private final class Connection extends StreamConnection {
