@@ -18,4 +18,9 @@ The key is not stored: a new coordinator notes a later one, which prolongs the p
 
 **Cost.** One indexed query for each collection and key type in a pass, and one more where keys were appended.
 
-**What remains, by reading.** Keys that ascend under a prefix in the middle of a collection, at over 4,000 a second, still hold a pass. So does a source that cannot find its last key within 1 s.
+## A key after the queue
+
+A second model tester added one document whose key sorts after the queue's, and the pass was stuck again. Compound keys such as `{tenant, sequence}` have that shape too, and no query names the end of such a queue.
+
+The rejected limit is therefore the second bound. A pass that has read twice a collection's initial count, and one chunk, skips its rest and reports `SCRUB_INCOMPLETE`. Before that it counts the documents, and continues if the statistics were wrong.
+`reportsQueueThatGrowsBelowItsLastKeyAndComparesLaterCollections` failed without it. The keys after such a queue are compared only by `verify`.

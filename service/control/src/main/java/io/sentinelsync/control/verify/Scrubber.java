@@ -78,6 +78,9 @@ final class Scrubber {
     /** The highest key of the position's type when the pass reached that type in the current collection, if known. */
     private @Nullable DocumentKey lastKey;
 
+    /** How many further documents the pass reads of the current collection; null until its first read. */
+    private @Nullable Long remainingDocumentCount;
+
     private long listedAtMillis;
     private ScrubProgress progress = ScrubProgress.startFirstPass(0);
 
@@ -160,6 +163,7 @@ final class Scrubber {
         nextReadMillis = 0;
         collections = new TreeSet<>();
         lastKey = null;
+        remainingDocumentCount = null;
         streamFailureMillis.clear();
         readFailureMillis = null;
     }
@@ -191,6 +195,15 @@ final class Scrubber {
             progress = progress.advanceTo(Position.atStartOf(collection), 0, 0);
             readSize = new ScrubReadSize();
             lastKey = null;
+            remainingDocumentCount = null;
+        }
+        long remainingCount = updateRemainingCount(collection);
+        if (remainingCount < 0) {
+            progress =
+                    progress.withFailure("collection=%s gains keys below its last one faster than the pass reads them."
+                            .formatted(collection));
+            advanceTo(getPositionAfter(collection), 0, 1);
+            return;
         }
         Chunk chunk;
         Stopwatch readTime = Stopwatch.createStarted();
@@ -211,6 +224,7 @@ final class Scrubber {
         documentCounter.increment(chunk.documents().size());
         byteCounter.increment((double) chunk.countBytes());
         int skippedCount = compareStreams(streams, collection, chunk, nowMillis);
+        remainingDocumentCount = remainingCount - chunk.documents().size();
         KeyRange remaining = chunk.remainingRange();
         advanceTo(
                 remaining == null
@@ -220,6 +234,34 @@ final class Scrubber {
                 skippedCount);
         nextReadMillis = nowMillis
                 + schedule.computeMinPeriodMillis(progress, chunk.documents().size(), chunk.countBytes());
+    }
+
+    /**
+     * Returns a negative value once the pass has read twice as many documents as {@code collection} had at first. Keys that ascend
+     * below the last one have no end that {@link #selectRange} could find, and must not keep the pass from the later collections.
+     */
+    private long updateRemainingCount(String collection) {
+        if (remainingDocumentCount == null) {
+            remainingDocumentCount = computeReadLimit(collection);
+        } else if (remainingDocumentCount < 0 && hasWrongEstimate(collection)) {
+            remainingDocumentCount = Long.MAX_VALUE;
+        }
+        return remainingDocumentCount;
+    }
+
+    private long computeReadLimit(String collection) {
+        return 2 * estimateDocumentCount(collection) + ScrubSchedule.CHUNK_DOCUMENT_COUNT;
+    }
+
+    /** The estimate can be 0 after a crash of MongoDB. */
+    private boolean hasWrongEstimate(String collection) {
+        long limit = computeReadLimit(collection);
+        try {
+            return source.countDocuments(collection, limit) >= limit;
+        } catch (SourceException e) {
+            LOG.debug("The scrubber cannot count collection={}", collection, e);
+            return false;
+        }
     }
 
     /**
@@ -332,7 +374,7 @@ final class Scrubber {
             events.recordEvent(
                     VerificationError.SCRUB_INCOMPLETE,
                     null,
-                    "The scrubber's pass could not compare skippedRangeCount=%d ranges, because a stream was stalled or scanning, or a collection was unreadable. The next pass includes them. Remedy: run `verify` for an earlier result."
+                    "The scrubber's pass could not compare skippedRangeCount=%d ranges, because a stream was stalled or scanning, or a collection was unreadable or grew faster than the pass. The next pass includes them. Remedy: run `verify` for an earlier result."
                             .formatted(progress.skippedRangeCount()));
         }
         progress = progress.startNextPass(nowMillis);

@@ -87,6 +87,7 @@ final class ScrubModel implements Scrubber.StreamAccess {
     /** The probability that a read of the source or of an index returns the state at {@link #saveOutdatedState}. */
     double outdatedReadProbability;
 
+    boolean hasLostStatistics;
     boolean isSourceAvailable = true;
     long readDocumentCount;
     int subscriptionCount;
@@ -155,9 +156,16 @@ final class ScrubModel implements Scrubber.StreamAccess {
                     yield sentinel;
                 }
                 case "listCollectionNames" -> listCollections();
+                case "countDocuments" ->
+                    Math.min(
+                            (long) arguments[1],
+                            selectRange(documents, (String) arguments[0], KeyRange.ALL)
+                                    .size());
                 case "estimateDocumentCount" ->
-                    (long) selectRange(documents, (String) arguments[0], KeyRange.ALL)
-                            .size();
+                    hasLostStatistics
+                            ? 0
+                            : (long) selectRange(documents, (String) arguments[0], KeyRange.ALL)
+                                    .size();
                 case "findLastKey" ->
                     Optional.ofNullable(selectRange(documents, (String) arguments[0], (KeyRange) arguments[1])
                                     .lastEntry())

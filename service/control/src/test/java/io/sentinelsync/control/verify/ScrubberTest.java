@@ -279,6 +279,39 @@ class ScrubberTest {
     }
 
     @Test
+    void reportsQueueThatGrowsBelowItsLastKeyAndComparesLaterCollections() throws InterruptedException {
+        startScrubber(new Random(0), 10);
+        model.maxChunkDocumentCount = 5;
+        model.writeDocument("jobs", Integer.MAX_VALUE, "user-0", 0, true);
+        model.writeDocument("parts", 0, null, 0, false);
+        var nextId = new AtomicInteger(10);
+
+        runUntil(() -> {
+            assertThat(nextId.get()).as("keys of the queue").isLessThan(20_000);
+            IntStream.range(0, 6).forEach(unused -> {
+                model.writeDocument("jobs", nextId.get(), "user-0", 0, true);
+                model.writeDocument("jobs", Math.max(10, nextId.getAndIncrement() - 30), null, 0, true);
+            });
+            return readStatus().lastCompletedAt() != null;
+        });
+
+        assertThat(model.rescans).containsExactly("1/parts", "2/parts");
+        assertThat(events).containsExactly(VerificationError.SCRUB_INCOMPLETE);
+    }
+
+    @Test
+    void comparesWholeCollectionWhoseStatisticsAreLost() throws InterruptedException {
+        startScrubber(new Random(0), 5_000);
+        model.hasLostStatistics = true;
+        model.writeDocument("parts", 4_999, null, 0, false);
+
+        runPass();
+
+        assertThat(model.rescans).containsExactly("1/parts", "2/parts");
+        assertThat(events).isEmpty();
+    }
+
+    @Test
     void readsFewerDocumentsIfSourceTimesOut() throws InterruptedException {
         startScrubber(new Random(0), 300);
         model.maxTimelyDocumentCount = 20;
