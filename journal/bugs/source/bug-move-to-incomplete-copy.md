@@ -13,4 +13,8 @@ whose list came from the copy.
 
 **Cost.** A second estimate of each stream's rows before a repair. A restore to a time before a replicated collection existed now needs `cluster confirm-resnapshot`.
 
-**What remains, by reading.** Collections that exist in the copy but are empty pass, if the others hold half as many documents as the largest table.
+## Empty collections
+
+A second model tester let the three collections exist without documents, as after a restore of only the indexes, and lost the same rows. The first check now counts the documents of each table's collections,
+and holds if the tables together would lose most rows. One emptied table does not suffice, because a queue can be empty at any time. `EmptySourceCheckTest.listsEmptiedTableOnlyIfMostRowsWouldBeLost` failed without that.
+It costs a count of up to 10,000 documents for each table.

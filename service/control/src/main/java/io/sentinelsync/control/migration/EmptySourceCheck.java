@@ -1,6 +1,9 @@
 package io.sentinelsync.control.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
@@ -26,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongBiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Compares what each stream has replicated with what its collections hold now. */
@@ -137,28 +139,39 @@ public final class EmptySourceCheck implements DataLossCheck {
     }
 
     @Override
-    public List<String> listTablesWithoutCollection(StreamId streamId) {
-        return listTablesWithoutCollection(
+    public List<String> listLostTables(StreamId streamId) {
+        return listLostTables(
                 streamId,
                 new ReplicatorClient(cluster).estimateRowCounts(streamId).join());
     }
 
-    List<String> listTablesWithoutCollection(StreamId streamId, Map<OutputTable, Long> rowCounts) {
+    List<String> listLostTables(StreamId streamId, Map<OutputTable, Long> rowCounts) {
         List<String> collections = listCollections(streamId);
         List<RowQuery> queries = streamQueries(streamId).toList();
-        Set<OutputTable> filledTables = queries.stream()
-                .flatMap(query -> collections.stream()
-                        .filter(query.collections()::matchesCollection)
-                        .map(query::getTable))
-                .collect(Collectors.toSet());
-        return rowCounts.keySet().stream()
-                .filter(table -> rowCounts.get(table) > 0 && !filledTables.contains(table))
+        SetMultimap<OutputTable, String> collectionsByTable = HashMultimap.create();
+        queries.forEach(query -> collections.stream()
+                .filter(query.collections()::matchesCollection)
+                .forEach(collection -> collectionsByTable.put(query.getTable(collection), collection)));
+        Map<OutputTable, Long> remainingCounts = Maps.toMap(
+                rowCounts.keySet(),
+                table -> countDocuments(
+                        List.copyOf(collectionsByTable.get(table)), requireNonNull(rowCounts.get(table))));
+        boolean losesMostRows = DataLossCheck.isDataLost(sumValues(rowCounts), sumValues(remainingCounts));
+        return rowCounts.entrySet().stream()
+                .filter(rows ->
+                        DataLossCheck.isDataLost(rows.getValue(), requireNonNull(remainingCounts.get(rows.getKey())))
+                                && (losesMostRows || !collectionsByTable.containsKey(rows.getKey())))
+                .map(Map.Entry::getKey)
                 .flatMap(table -> queries.stream()
                         .filter(query -> query.canFillTable(table))
                         .map(query -> describeTable(table, query)))
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private static long sumValues(Map<OutputTable, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private static String describeTable(OutputTable table, RowQuery query) {

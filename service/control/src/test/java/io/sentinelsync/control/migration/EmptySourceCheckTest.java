@@ -68,13 +68,30 @@ class EmptySourceCheckTest {
         String rules = RULES + "      - SELECT _id AS id FROM empty\n      - SELECT _id AS id FROM " + table + "\n";
         EmptySourceCheck check = createCheck(new StreamRecord(STREAM.id(), "default", 1, rules, false), 100, 100);
 
-        assertThat(check.listTablesWithoutCollection(
+        assertThat(check.listLostTables(
                         STREAM.id(),
                         Map.of(
                                 new OutputTable("orders", false), 100L,
                                 new OutputTable("notes", false), 1L,
                                 new OutputTable("empty", false), 0L)))
                 .containsExactly("notes");
+    }
+
+    /** A queue that is empty by now must not hold the repair. */
+    @ParameterizedTest
+    @CsvSource({"100, 0", "1000, 1"})
+    void listsEmptiedTableOnlyIfMostRowsWouldBeLost(long largeRowCount, int expectedCount) {
+        String rules = RULES
+                + "      - SELECT _id AS id FROM orders AS first\n      - SELECT _id AS id FROM orders AS second\n";
+        EmptySourceCheck check = createCheck(new StreamRecord(STREAM.id(), "default", 1, rules, false), 40, 40);
+
+        assertThat(check.listLostTables(
+                        STREAM.id(),
+                        Map.of(
+                                new OutputTable("orders", false), largeRowCount,
+                                new OutputTable("first", false), 40L,
+                                new OutputTable("second", false), 40L)))
+                .hasSize(expectedCount);
     }
 
     /** The source's only collection is {@code orders}, and {@code reports} is a view. */

@@ -25,10 +25,10 @@ public interface DataLossCheck {
     }
 
     /**
-     * Describes each table of {@code streamId} that has rows, although the source has no collection that could fill it. Blocks, and fails
-     * with the source or like {@link #countReplicatedDocuments}.
+     * Describes each table of {@code streamId} that has rows but no collection, and, if the stream would lose most of its rows, each
+     * that would lose most of its own. Blocks, and fails with the source or like {@link #countReplicatedDocuments}.
      */
-    default List<String> listTablesWithoutCollection(StreamId streamId) {
+    default List<String> listLostTables(StreamId streamId) {
         return List.of();
     }
 

@@ -294,12 +294,12 @@ public final class DataLossGuard {
         return StreamRecord.listShards(metadataView, streamId).size();
     }
 
-    /** Makes the first check. A collection that is missing by then is in no baseline, so only the stream's rows show its loss. */
+    /** Makes the first check. Only now does the stream still have the rows of every table. */
     private void checkBeforeScan(MetadataView inspected, StreamId streamId, long replicatedCount) {
         compareCounts(inspected, streamId, replicatedCount);
-        List<String> tables = replicatedCount > 0 ? check.listTablesWithoutCollection(streamId) : List.of();
+        List<String> tables = replicatedCount > 0 ? check.listLostTables(streamId) : List.of();
         if (!tables.isEmpty()) {
-            String reason = "%s has rows of tables=%s, whose collections the source lacks."
+            String reason = "%s has rows of tables=%s, whose collections are missing or have lost most documents."
                     .formatted(describeStream(inspected, streamId), tables);
             holdStreams(SourceRecord.readFrom(inspected), reason);
             throw createHoldError(reason);

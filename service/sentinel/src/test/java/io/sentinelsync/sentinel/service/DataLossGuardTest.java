@@ -46,7 +46,7 @@ class DataLossGuardTest {
     private long replicatedCount = 100;
     private long sourceCount = 100;
     private boolean isAccessDenied;
-    private List<String> tablesWithoutCollection = List.of();
+    private List<String> lostTables = List.of();
     private List<String> existingCollections = List.of("notes", "orders");
 
     @Test
@@ -61,7 +61,7 @@ class DataLossGuardTest {
     void holdsRepairIfCollectionOfSmallTableIsAlreadyMissing() {
         DataLossGuard guard = startNode();
         database.restoreSentinel(null);
-        tablesWithoutCollection = List.of("parts");
+        lostTables = List.of("parts");
 
         assertThatThrownBy(this::writeBump).hasMessageContaining("tables=[parts]");
         assertThat(guard.findHold()).isPresent();
@@ -78,7 +78,7 @@ class DataLossGuardTest {
         assertThat(guard.isBaselinePending(OTHER_STREAM_ID)).isFalse();
         assertThat(guard.isBaselinePending(STREAM_ID)).isTrue();
         isAccessDenied = false;
-        tablesWithoutCollection = List.of("parts");
+        lostTables = List.of("parts");
         assertThatThrownBy(() -> guard.updateBaseline(STREAM_ID, 0)).hasMessageContaining("tables=[parts]");
     }
 
@@ -286,8 +286,8 @@ class DataLossGuardTest {
         }
 
         @Override
-        public List<String> listTablesWithoutCollection(StreamId streamId) {
-            return tablesWithoutCollection;
+        public List<String> listLostTables(StreamId streamId) {
+            return lostTables;
         }
     }
 }
