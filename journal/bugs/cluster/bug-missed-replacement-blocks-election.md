@@ -1,4 +1,4 @@
-# Members that missed a replacement elect no leader with the new member (open)
+# Members that missed a replacement elect no leader with the new member
 
 - **Found by** an independent model tester.
 - **Symptom.** n1 is stopped while n3 replaces n2. Then n0 fails and n1 starts. n1 and n3 are a majority with intact disks, but report `NO_QUORUM` and confirm
@@ -6,10 +6,12 @@
 - **Cause.** Only n3 has the best log, so no other member can win. Ratis (`VoteContext.checkConf`) and `InboundHandler.decidePreVote` refuse a candidate that the
   voter's own configuration lacks, and only a leader can send the later configuration. Stopping n3 does not help the restored members, because `RecoveryProbe`
   keeps the highest commit index that it has seen until their restart.
-- **Not fixed.** Ratis's check has no setting, so relaxing the pre-vote alone elects nobody. The vote would have to be granted and stored outside Ratis,
-  where a mistake allows two leaders in one term. A trial stored the vote with the server stopped, for a later log and a term above the stored one. It elected a
-  leader in both cases and passed the tests of `lib/raft`, but was not merged without an independent review and the full fault tests.
-- **Workaround.** Start another member that has the replacement in its log. If there is none, keep the new member's disk, and start all other members with
-  their IDs and addresses and with empty disks: an empty member takes the voters of the best log. That recovered both cases on real processes, once each.
-  Metadata that the new member lacks is lost.
-- **Test.** `MissedReplacementTest` has an expected failure for each case, and tests the workaround.
+- **First attempt.** Ratis's check has no setting, so relaxing the pre-vote alone elects nobody. A trial stored the vote outside Ratis, with the server stopped.
+  It passed its tests but was not merged, because a mistake there allows two leaders in one term.
+- **Fix.** If the candidate is outside the configuration and has a later log, `InboundHandler` passes its request to Ratis in the voter's own name. Ratis compares the logs
+  and stores the term with a vote for the voter itself, as the restart rule does, so no other candidate gets one. Raft does not require that a voter knows the candidate.
+- **Why no term has two leaders.** The request is renamed only for a term that the voter has not reached, so at most once for each term, also across a restart.
+  The voter's own timer can start that term at the same moment, so `RatisMember.checkElection` does not count the member's own vote in it.
+- **Exception.** A sole voter grants no such vote. It can have resumed from an old disk without the other members' bounds.
+- **Tests.** `MissedReplacementTest` has both cases, the single vote of each term, and the sole voter. No test forces the race with the voter's own timer.
+- **Cost.** None.

@@ -187,7 +187,7 @@ final class InboundHandler {
                         && division.getInfo().isFollower()
                         && timer.isElectionOverdue()
                 ? decidePreVote(request.getServerRequest(), candidate, candidateEntry)
-                : division.getRaftServer().requestVote(request).toBuilder()
+                : requestRatisVote(request, candidate, candidateEntry).toBuilder()
                         .clearLastEntry()
                         .clearShouldShutdown()
                         .build();
@@ -204,9 +204,7 @@ final class InboundHandler {
 
     /** Returns whether this member is a voter that Ratis keeps from campaigning until {@link #activateVoter}. Thread-safe. */
     boolean isInactiveVoter() {
-        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
-                && division.getRaftConf().getCurrentPeers().stream()
-                        .anyMatch(peer -> peer.getId().equals(division.getId()));
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING && isVoter(division.getId());
     }
 
     /**
@@ -264,6 +262,41 @@ final class InboundHandler {
         }
     }
 
+    /**
+     * Ratis refuses a candidate outside this member's configuration, although only a leader can send the configuration that
+     * has it. Such a request is therefore passed on in this member's own name. Ratis then compares the logs and stores the
+     * term with a vote that no other candidate can get, and {@link RatisMember#surrenderOwnVote} keeps this member from using it.
+     */
+    private RequestVoteReplyProto requestRatisVote(
+            RequestVoteRequestProto request, RaftPeerId candidate, EntryId candidateEntry) throws IOException {
+        boolean usesOwnName = mayHaveMissedAddition(candidate, candidateEntry)
+                && (request.getPreVote() || member.surrenderOwnVote(request.getCandidateTerm()));
+        return division.getRaftServer()
+                .requestVote(
+                        usesOwnName
+                                ? request.toBuilder()
+                                        .setServerRequest(request.getServerRequest().toBuilder()
+                                                .setRequestorId(division.getId().toByteString()))
+                                        .build()
+                                : request);
+    }
+
+    /**
+     * A sole voter has missed nothing unless its disk is old. It has then resumed without the other members' bounds for its
+     * votes (I9), so it must grant none.
+     */
+    private boolean mayHaveMissedAddition(RaftPeerId candidate, EntryId candidateEntry) {
+        return !isVoter(candidate)
+                && isVoter(division.getId())
+                && division.getRaftConf().getCurrentPeers().size() > 1
+                && member.getLastEntry().precedes(candidateEntry);
+    }
+
+    private boolean isVoter(RaftPeerId id) {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(id));
+    }
+
     /** Returns whether the pre-vote is a repetition, which shows that the candidate's previous one has not led to an election. */
     private boolean recordPreVote(RaftPeerId candidate, long term) {
         return Objects.equals(preVoteTerms.put(candidate, term), term);
@@ -275,15 +308,14 @@ final class InboundHandler {
      */
     private RequestVoteReplyProto decidePreVote(
             RaftRpcRequestProto route, RaftPeerId candidate, EntryId candidateEntry) {
-        boolean isVoter = division.getRaftConf().getCurrentPeers().stream()
-                .anyMatch(peer -> peer.getId().equals(candidate));
+        boolean isEligible = isVoter(candidate) || mayHaveMissedAddition(candidate, candidateEntry);
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(RaftRpcReplyProto.newBuilder()
                         .setRequestorId(route.getRequestorId())
                         .setReplyId(route.getReplyId())
                         .setRaftGroupId(route.getRaftGroupId())
                         .setCallId(route.getCallId())
-                        .setSuccess(isVoter && !candidateEntry.precedes(member.getLastEntry())))
+                        .setSuccess(isEligible && !candidateEntry.precedes(member.getLastEntry())))
                 .setTerm(division.getInfo().getCurrentTerm())
                 .build();
     }

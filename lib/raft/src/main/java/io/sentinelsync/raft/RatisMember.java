@@ -41,6 +41,7 @@ final class RatisMember {
     private final CountDownLatch outsideConfiguration = new CountDownLatch(1);
     private volatile long campaignAllowedNanos = System.nanoTime();
     private volatile long replicatedIndex;
+    private volatile long surrenderedTerm = -1;
     private volatile boolean stopping;
     private volatile boolean electedWithShortLog;
     private volatile boolean electedWithoutMajority;
@@ -200,12 +201,28 @@ final class RatisMember {
         }
     }
 
+    /**
+     * Returns true if this member has not reached {@code term}, so that it has no vote in it yet. It then counts its own vote
+     * in no election up to that term, even in one that its timer starts at this moment.
+     */
+    boolean surrenderOwnVote(long term) {
+        // Ratis takes the leadership under this lock, after it has raised the term.
+        synchronized (division) {
+            if (division.getInfo().getCurrentTerm() >= term) {
+                return false;
+            }
+            surrenderedTerm = Math.max(surrenderedTerm, term);
+            return true;
+        }
+    }
+
     /** Ratis needs no vote for a sole voter that is adding a second one. */
     private boolean hasVoteMajority(long term) {
         RaftConfiguration configuration = division.getRaftConf();
         long voteCount = configuration.getCurrentPeers().stream()
                 .map(RaftPeer::getId)
-                .filter(voter -> voter.equals(division.getId()) || transport.hasGrantedVote(voter, term))
+                .filter(voter ->
+                        voter.equals(division.getId()) ? term > surrenderedTerm : transport.hasGrantedVote(voter, term))
                 .count();
         return 2 * voteCount > configuration.getCurrentPeers().size()
                 || configuration.getPreviousPeers().stream()

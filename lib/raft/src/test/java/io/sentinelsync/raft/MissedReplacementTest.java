@@ -10,11 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import org.apache.ratis.client.impl.ClientProtoUtils;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections among member 3, which has replaced member 2, and members whose logs end before that replacement. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -23,10 +26,6 @@ class MissedReplacementTest {
     Path directory;
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Members refuse a candidate outside their configuration; see journal/bugs/cluster/bug-missed-replacement-blocks-election.md",
-            withExceptions = AssertionError.class)
     void electsLeaderWithVoteOfMemberThatMissedReplacement() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             group.awaitConvergence();
@@ -42,10 +41,6 @@ class MissedReplacementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Members refuse a candidate outside their configuration; see journal/bugs/cluster/bug-missed-replacement-blocks-election.md",
-            withExceptions = AssertionError.class)
     void electsLeaderWhenOnlyAddedMemberHasLatestConfiguration() throws IOException {
         try (var group = new TestGroup(directory, 3)) {
             restoreDisksFromBeforeReplacement(group);
@@ -69,6 +64,56 @@ class MissedReplacementTest {
             assertThat(group.getNode(0).log().getMembers())
                     .containsExactlyInAnyOrderElementsOf(group.getMembers(0, 1, 3));
         }
+    }
+
+    @Test
+    void grantsOneVoteInEachTermToCandidatesOutsideConfiguration() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            int leaderIndex = group.awaitLeader();
+            int voterIndex = (leaderIndex + 1) % 3;
+            group.stopNodes(leaderIndex, (leaderIndex + 2) % 3);
+            RatisMember voter = ((RatisLog) group.getNode(voterIndex).log()).getRunningMember();
+            long term = voter.getDivision().getInfo().getCurrentTerm() + 10;
+            var laterEntry = new EntryId(term - 1, 1000);
+
+            assertThat(requestVote(voter, "n3", term, voter.getLastEntry())).isFalse();
+            assertThat(requestVote(voter, "n3", term, laterEntry)).isTrue();
+            assertThat(requestVote(voter, "n4", term, laterEntry)).isFalse();
+            assertThat(requestVote(voter, "n" + leaderIndex, term, laterEntry)).isFalse();
+            assertThat(voter.getGroup().getDirectory().readTerm()).isEqualTo(term);
+
+            assertThat(requestVote(voter, "n" + leaderIndex, term + 1, laterEntry))
+                    .isTrue();
+            assertThat(requestVote(voter, "n3", term + 1, laterEntry)).isFalse();
+        }
+    }
+
+    @Test
+    void soleVoterGrantsNoVote() throws IOException {
+        try (var group = new TestGroup(directory, 1)) {
+            group.awaitConvergence();
+            RatisMember voter = ((RatisLog) group.getNode(0).log()).getRunningMember();
+
+            assertThat(requestVote(voter, "n3", 1_000_000, new EntryId(999_999, 1000)))
+                    .isFalse();
+        }
+    }
+
+    private static boolean requestVote(RatisMember voter, String candidate, long term, EntryId lastEntry)
+            throws IOException {
+        RaftGroupMemberId voterId = voter.getDivision().getMemberId();
+        return voter.getInboundHandler()
+                .handleVote(RequestVoteRequestProto.newBuilder()
+                        .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                                RaftGroupMemberId.valueOf(RaftPeerId.valueOf(candidate), voterId.getGroupId()),
+                                voterId.getPeerId()))
+                        .setCandidateTerm(term)
+                        .setCandidateLastEntry(lastEntry.toTermIndex().toProto())
+                        .build())
+                .body()
+                .getServerReply()
+                .getSuccess();
     }
 
     /** Leaves all members stopped. */

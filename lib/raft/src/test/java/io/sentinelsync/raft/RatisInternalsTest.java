@@ -49,7 +49,7 @@ class RatisInternalsTest {
                 Arguments.of(
                         "impl/VoteContext",
                         "6ac1abcc18dd",
-                        "ElectionTimer and InboundHandler: the conditions under which a vote or a pre-vote is granted"),
+                        "ElectionTimer and InboundHandler: the conditions under which a vote or a pre-vote is granted, also to a request in the voter's own name"),
                 Arguments.of(
                         "impl/FollowerState",
                         "484ae2ad2da3",
