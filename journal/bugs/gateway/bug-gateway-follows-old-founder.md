@@ -16,7 +16,11 @@
 - **Tests.** `FeedTest.keepsBucketFeedAtMemberThatIsAheadOfLeaderWithoutFollower` and `readsNoHeadFromForkThatIsAheadOfIntactMember`; `VoterHistoryTest`.
 - **Cost.** Up to 34 more bytes in a reply, which earlier releases omit and ignore. The search for a sole voter takes up to 1 s while a joining member is silent.
   While a stream grows from one member and all joining members are down, another node that has to search for the leader finds none, until one of them returns, fails or is removed.
-- **Still open.** An independent model tester showed that cost on real processes, with one data node that had restarted, a separate gateway and a joining node with a blocked port.
+- **Third fix.** An independent model tester showed that cost on real processes, with one data node that had restarted, a separate gateway and a joining node with a blocked port.
   After a pause of the data node for 3 s, a client waited 297 s, until the joining node counted as failed; it waited 1 s before the second fix. `node remove` ends the wait.
-  `MemberLocator.requiresComparison` counts every placed member, also one that never answered. The fix stays, because the alternative is a wrong answer.
-  `FeedTest.readsHeadFromSoleVoterWhoseJoiningMemberNeverAnswered` is expected to fail. To tell that case from a fork, the locator needs another input: whether the member ever became a voter.
+  `MemberLocator.requiresComparison` counted every placed member, also one that never answered. From feature level 7 the planner sets `StreamPlacement.awaitsSecondVoter` when a group starts to
+  grow from one member. The leader clears it once a joining member answers, and adds nobody before that has committed. While it is set, a gateway compares nothing.
+  The tests are `FeedTest.readsHeadFromSoleVoterWhoseJoiningMemberNeverAnswered` and `PlacementControllerTest.recordsThatSoleVoterHasAddedNobodyUntilJoiningMemberAnswers`; it was not rerun on real processes.
+  It costs one metadata update for each group, and extends the limit above from metadata that predates the growth to metadata that predates the first addition.
+- **Rejected.** The leader could drop an unreachable joining member at once, or set the field again after a failed addition. But a founder with an old disk sees the same voters, and would do so too.
+- **Still open.** A joining member that answers, and then fails before it has caught up, still causes the wait.

@@ -60,6 +60,9 @@ public interface RaftHost extends AutoCloseable {
      */
     CompletableFuture<Boolean> hasIntactLog(long groupId, Member member);
 
+    /** Asks {@code member} whether it has opened its log of a group, which can be empty. Never fails. */
+    CompletableFuture<Boolean> hasOpenLog(long groupId, Member member);
+
     /** Returns the groups that have files on this node, open or not. */
     Set<Long> listStoredGroups();
 

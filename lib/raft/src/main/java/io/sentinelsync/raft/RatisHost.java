@@ -190,6 +190,11 @@ final class RatisHost implements RaftHost {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasOpenLog(long groupId, Member member) {
+        return RecoveryProbe.probeMember(context, groupId, member, false).thenApply(reply -> reply.report() != null);
+    }
+
+    @Override
     public Set<Long> listStoredGroups() {
         String[] names = directory.toFile().list((parent, name) -> name.matches("[0-9a-f]{1,16}"));
         return names == null

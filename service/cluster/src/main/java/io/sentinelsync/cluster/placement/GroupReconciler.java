@@ -16,6 +16,7 @@ import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.Member;
@@ -141,6 +142,22 @@ final class GroupReconciler {
         return shouldTransfer ? log.transferLeadership(preferred) : NOTHING;
     }
 
+    /** Must precede a sole voter's first addition. It does nothing until a joining member of {@code target} answers. */
+    private CompletableFuture<?> announceSecondVoter(StreamPlacement placement, List<Member> target) {
+        return Futures.collectResults(
+                        target.stream()
+                                .filter(member -> !member.id().equals(cluster.nodeId()))
+                                .map(member ->
+                                        raftHost.hasOpenLog(placement.shardId().value(), member)),
+                        isOpen -> isOpen)
+                .thenCompose(answers -> answers.contains(true)
+                        ? replaceRecord(
+                                StreamPlacement.TABLE.getKey(placement.shardId()),
+                                placement,
+                                placement.withAwaitsSecondVoter(false))
+                        : completedFuture(null));
+    }
+
     /** Returns the step that the group needs, if any; the last one replaces {@code placement} with {@code settled}. */
     private <P extends GroupPlacement> Optional<CompletableFuture<?>> reconcileVoters(
             ReplicatedLog log, MetadataKey<P> key, P placement, P settled) {
@@ -149,6 +166,9 @@ final class GroupReconciler {
         }
         List<Member> voters = log.getMembers();
         List<Member> target = listAttainableVoters(placement, voters);
+        if (placement instanceof StreamPlacement stream && stream.awaitsSecondVoter() && !voters.containsAll(target)) {
+            return Optional.of(announceSecondVoter(stream, target));
+        }
         boolean isLeaving = !settled.hasMember(cluster.nodeId());
         if (isLeaving || !acceptsPlacement(cluster.nodeId())) {
             Optional<NodeId> successor = target.stream()

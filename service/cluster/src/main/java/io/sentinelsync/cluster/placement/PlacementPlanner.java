@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.sentinelsync.cluster.metadata.ClusterError;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GroupPlacement;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataKey;
@@ -145,7 +146,14 @@ final class PlacementPlanner {
 
     /** Updates {@code placements} in place. */
     private void planStreamGroups(List<StreamPlacement> placements, MemberPlanner planner) {
-        placements.replaceAll(placement -> placement.withMembers(planner.repairGroup(placement)));
+        placements.replaceAll(placement -> {
+            StreamPlacement repaired = placement.withMembers(planner.repairGroup(placement));
+            boolean startsGrowth =
+                    placement.members().size() == 1 && repaired.members().size() > 1;
+            return startsGrowth && metadata.isEnabled(FeatureLevel.LEVEL_7)
+                    ? repaired.withAwaitsSecondVoter(true)
+                    : repaired;
+        });
         for (ShardId shardId : StreamRecord.listAllShards(metadata)) {
             if (metadata.get(StreamPlacement.TABLE.getKey(shardId)).isEmpty()) {
                 List<Member> founders = planner.repairGroup(new MemberPlanner.Plan(List.of(), List.of()))

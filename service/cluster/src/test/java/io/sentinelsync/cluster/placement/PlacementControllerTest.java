@@ -120,6 +120,24 @@ class PlacementControllerTest {
     }
 
     @Test
+    void recordsThatSoleVoterHasAddedNobodyUntilJoiningMemberAnswers() {
+        try (var cluster = TestCluster.start(directory, 1)) {
+            createStreams(cluster);
+            int joinerIndex = cluster.addNode();
+            await().atMost(TestCluster.TIMEOUT)
+                    .during(Duration.ofSeconds(1))
+                    .until(() -> listPlacements(cluster).stream().allMatch(StreamPlacement::awaitsSecondVoter));
+
+            followPlacements(cluster, joinerIndex);
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> listLogs(cluster.getNode(0))
+                            .allMatch(log -> log.getMembers().size() == 2));
+            assertThat(listPlacements(cluster)).noneMatch(StreamPlacement::awaitsSecondVoter);
+        }
+    }
+
+    @Test
     void replacesDeadNodeAfterTimeout() {
         try (var cluster = TestCluster.start(directory, 3, REPLACEMENT_TIMEOUT)) {
             createStreams(cluster);

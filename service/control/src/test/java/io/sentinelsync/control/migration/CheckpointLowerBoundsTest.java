@@ -45,7 +45,7 @@ class CheckpointLowerBoundsTest {
         StreamId lostId = state.active().id();
         metadata.update((metadataView, changes) -> changes.put(
                 StreamPlacement.TABLE.getKey(lostId),
-                new StreamPlacement(lostId.getOnlyShard(), List.of(), List.of(), null, List.of(), true)));
+                new StreamPlacement(lostId.getOnlyShard(), List.of(), List.of(), null, List.of(), true, false)));
         metadata.update(migrating::writeTo);
 
         assertThat(SentinelEpoch.readFrom(metadata.getView()).firstCounter()).isGreaterThan(EPOCH.ceiling());

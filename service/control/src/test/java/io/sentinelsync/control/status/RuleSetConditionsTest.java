@@ -41,7 +41,8 @@ class RuleSetConditionsTest {
                                     List.of(),
                                     new NodeId("node-1"),
                                     List.of(),
-                                    isLost));
+                                    isLost,
+                                    false));
                     changes.put(
                             Migration.TABLE.getKey("north"),
                             new Migration(permille, false, false, new Migration.Pace(1, 1), null));

@@ -57,6 +57,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
             Rpc rpc,
             Function<ShardId, List<Address>> memberLookup,
             Predicate<Address> hasFailed,
+            Predicate<ShardId> awaitsSecondVoter,
             MeterRegistry meters,
             TraceLog trace) {
         this.trace = trace;
@@ -64,7 +65,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
         this.nodeId = nodeId;
         this.rpc = rpc;
 
-        this.locator = new MemberLocator(rpc, memberLookup, hasFailed);
+        this.locator = new MemberLocator(rpc, memberLookup, hasFailed, awaitsSecondVoter);
         this.headReader = new HeadReader(locator::getLeaderCache);
         rpc.register(FeedProtocol.PUSH, push -> {
             receivers.getOrDefault(push.subscriptionId(), unused -> {}).accept(push);
@@ -86,6 +87,11 @@ public final class FeedClient implements Feeds, AutoCloseable {
                         .orElse(List.of()),
                 address -> cluster.metadata().getView().list(NodeRecord.TABLE).stream()
                         .anyMatch(node -> node.failed() && node.address().equals(address)),
+                shardId -> cluster.metadata()
+                        .getView()
+                        .get(StreamPlacement.TABLE.getKey(shardId))
+                        .filter(StreamPlacement::awaitsSecondVoter)
+                        .isPresent(),
                 meters,
                 trace);
         raftHost.addSeenIndexSource(

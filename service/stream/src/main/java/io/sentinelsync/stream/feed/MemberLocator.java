@@ -30,13 +30,19 @@ final class MemberLocator {
     private final Rpc rpc;
     private final Function<ShardId, List<Address>> memberLookup;
     private final Predicate<Address> hasFailed;
+    private final Predicate<ShardId> awaitsSecondVoter;
 
     /** Shared by a node's feeds and head reads, so that a read after a failover does not wait for the previous leader. */
     private final Map<ShardId, LeaderCache> leaders = new ConcurrentHashMap<>();
 
-    MemberLocator(Rpc rpc, Function<ShardId, List<Address>> memberLookup, Predicate<Address> hasFailed) {
+    MemberLocator(
+            Rpc rpc,
+            Function<ShardId, List<Address>> memberLookup,
+            Predicate<Address> hasFailed,
+            Predicate<ShardId> awaitsSecondVoter) {
         this.rpc = rpc;
         this.hasFailed = hasFailed;
+        this.awaitsSecondVoter = awaitsSecondVoter;
         this.memberLookup = memberLookup;
     }
 
@@ -94,9 +100,10 @@ final class MemberLocator {
         });
     }
 
-    /** A member that never finished joining must not stop the sole voter's own node, nor the others once it has failed. */
+    /** A member that never finished joining must not stop the sole voter's own node, nor the others if it never started or has failed. */
     private boolean requiresComparison(ShardId shardId, Address soleVoter) {
         return !soleVoter.equals(rpc.getAddress())
+                && !awaitsSecondVoter.test(shardId)
                 && getMembers(shardId).stream().anyMatch(other -> !other.equals(soleVoter) && !hasFailed.test(other));
     }
 

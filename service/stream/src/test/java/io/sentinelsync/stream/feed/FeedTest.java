@@ -31,7 +31,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,7 +38,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -48,12 +46,14 @@ class FeedTest {
 
     private final List<FakeMember> members = List.of(new FakeMember("a"), new FakeMember("b"));
     private final Rpc clientRpc = Rpc.start(RpcSettings.forLoopback(0));
+    private volatile boolean awaitsSecondVoter;
     private final List<Address> failedAddresses = new CopyOnWriteArrayList<>();
     private final FeedClient client = new FeedClient(
             new NodeId("client"),
             clientRpc,
             id -> listAddresses(),
             failedAddresses::contains,
+            id -> awaitsSecondVoter,
             new SimpleMeterRegistry(),
             new TraceLog());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -244,7 +244,7 @@ class FeedTest {
 
     @Test
     void ignoresCachedLeaderThatResumedAloneWhileNoOtherMemberAnswers() {
-        var locator = new MemberLocator(clientRpc, id -> listAddresses(), address -> false);
+        var locator = new MemberLocator(clientRpc, id -> listAddresses(), address -> false, id -> false);
         locator.getLeaderCache(STREAM).recordLeader(members.get(1).rpc.getAddress());
         members.get(0).rpc.close();
 
@@ -267,11 +267,8 @@ class FeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "The sole voter looks like an old founder; see journal/bugs/gateway/bug-gateway-follows-old-founder.md",
-            withExceptions = CompletionException.class)
     void readsHeadFromSoleVoterWhoseJoiningMemberNeverAnswered() {
+        awaitsSecondVoter = true;
         members.get(0).rpc.close();
         members.get(1).appendEntry(StreamState.STREAMING, "x");
 
@@ -283,7 +280,7 @@ class FeedTest {
     @Test
     void findsLocalSoleVoterWhileJoiningMemberIsUnreachable() {
         Rpc localRpc = members.get(1).rpc;
-        var locator = new MemberLocator(localRpc, id -> listAddresses(), address -> false);
+        var locator = new MemberLocator(localRpc, id -> listAddresses(), address -> false, id -> false);
         members.get(0).rpc.close();
 
         resumeSecondMemberAlone(1, 0);
@@ -353,6 +350,7 @@ class FeedTest {
                         gateway.getRpc(),
                         id -> listAddresses(),
                         address -> false,
+                        id -> false,
                         meters,
                         new TraceLog())) {
             BucketFeed feed = slowClient.subscribeBuckets(STREAM, executor, new RecordingListener());
@@ -406,6 +404,7 @@ class FeedTest {
                 member.rpc,
                 id -> List.of(member.rpc.getAddress()),
                 failedAddresses::contains,
+                id -> awaitsSecondVoter,
                 new SimpleMeterRegistry(),
                 new TraceLog());
         BucketFeed feed = localClient.subscribeBuckets(STREAM, executor, new RecordingListener());
