@@ -57,6 +57,10 @@ final class GatewayFixture implements AutoCloseable {
 
     /** {@code limitOverrides} has values by component name of {@link GatewayLimits}. */
     GatewayFixture(Map<String, ?> limitOverrides, @Nullable TlsFiles tls) {
+        this(limitOverrides, tls, List.of());
+    }
+
+    GatewayFixture(Map<String, ?> limitOverrides, @Nullable TlsFiles tls, List<URI> jwksUrls) {
         cluster.routeToStream(cluster.createStream(), 0);
         cluster.publishCheckpoint();
         cluster.setMaxPageOperations(20);
@@ -64,7 +68,7 @@ final class GatewayFixture implements AutoCloseable {
                         new Address("127.0.0.1", 0),
                         tls,
                         "app",
-                        new TokenSettings(List.of(KEY.toJSONString()), List.of(), List.of(), false))
+                        new TokenSettings(List.of(KEY.toJSONString()), jwksUrls, List.of(), false))
                 .withLimits(LimitOverrides.createLimits(limitOverrides));
         Liveness liveness = nodeId -> !unreachableNodes.contains(nodeId);
         var client = new ClusterClient(new NodeId("node-1"), rpc, cluster, liveness);

@@ -1,6 +1,7 @@
 package io.sentinelsync.gateway.auth;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.JWSAlgorithm;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Json;
@@ -8,9 +9,30 @@ import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.stream.ObservedRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The content of a token whose signature and validity period are verified. */
-public record AuthenticatedUser(String userId, List<String> audiences, long expiresAtMillis, String claimsJson) {
+/**
+ * The content of a token whose signature and validity period are verified.
+ *
+ * @param signer null if the key cannot be removed while the node runs
+ */
+public record AuthenticatedUser(
+        String userId,
+        List<String> audiences,
+        long expiresAtMillis,
+        String claimsJson,
+        @Nullable Signer signer) {
+    /**
+     * What {@link TokenVerifier#findRevocation} needs of a token's header and key.
+     *
+     * @param keySetVersion the result of {@link TokenVerifier#getKeySetVersion} before the verification
+     */
+    public record Signer(@Nullable String keyId, JWSAlgorithm algorithm, String thumbprint, long keySetVersion) {}
+
+    public AuthenticatedUser(String userId, List<String> audiences, long expiresAtMillis, String claimsJson) {
+        this(userId, audiences, expiresAtMillis, claimsJson, null);
+    }
+
     public long computeUserKey() {
         return ObservedRequest.computeUserKey(userId);
     }

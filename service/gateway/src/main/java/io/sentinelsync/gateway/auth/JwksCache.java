@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,12 @@ final class JwksCache {
 
     @GuardedBy("this")
     private List<VerificationKey> keys = List.of();
+
+    /** The last set that had a key. A failed fetch or an empty set is an outage of the provider, and removes no key from it. */
+    private volatile List<VerificationKey> lastKnownKeys = List.of();
+
+    /** Incremented after each change of {@link #lastKnownKeys}. */
+    private final AtomicLong changeCount = new AtomicLong();
 
     @GuardedBy("this")
     private long fetchedAtMillis;
@@ -67,6 +74,14 @@ final class JwksCache {
 
     synchronized List<VerificationKey> getKeys() {
         return isExpired() ? List.of() : keys;
+    }
+
+    List<VerificationKey> getLastKnownKeys() {
+        return lastKnownKeys;
+    }
+
+    long getChangeCount() {
+        return changeCount.get();
     }
 
     /** Returns true before the first successful fetch too. */
@@ -130,6 +145,11 @@ final class JwksCache {
             synchronized (this) {
                 keys = fetchedKeys;
                 fetchedAtMillis = clock.millis();
+                if (!fetchedKeys.isEmpty()
+                        && !(includesKeys(fetchedKeys, lastKnownKeys) && includesKeys(lastKnownKeys, fetchedKeys))) {
+                    lastKnownKeys = fetchedKeys;
+                    changeCount.incrementAndGet();
+                }
             }
             failureCause = null;
         } catch (IOException | ParseException | RuntimeException e) {
@@ -142,6 +162,10 @@ final class JwksCache {
                     host,
                     cause);
         }
+    }
+
+    private static boolean includesKeys(List<VerificationKey> keySet, List<VerificationKey> subset) {
+        return subset.stream().allMatch(key -> keySet.stream().anyMatch(key::isEquivalentTo));
     }
 
     /** Excludes symmetric keys, with which any reader of the URL could sign, and keys for another purpose. */

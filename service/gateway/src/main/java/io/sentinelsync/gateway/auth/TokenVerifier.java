@@ -100,6 +100,31 @@ public final class TokenVerifier {
         }
     }
 
+    /** Returns a value that increases whenever {@link #findRevocation} can have a new result. */
+    public long getKeySetVersion() {
+        return caches.stream().mapToLong(JwksCache::getChangeCount).sum();
+    }
+
+    /** Returns the cause if the JWKS URLs have since published keys that refuse the token of {@code user}. */
+    public Optional<ServiceException> findRevocation(AuthenticatedUser user) {
+        AuthenticatedUser.Signer signer = user.signer();
+        if (signer == null || signer.keySetVersion() == getKeySetVersion()) {
+            return Optional.empty();
+        }
+        List<VerificationKey> signingKeys = selectKeys(signer.keyId(), signer.algorithm(), JwksCache::getLastKnownKeys);
+        signingKeys.removeIf(key -> !key.thumbprint().equals(signer.thumbprint()));
+        if (signingKeys.isEmpty()) {
+            return Optional.of(GatewayError.TOKEN_INVALID.createException(
+                    "The key that signed the token with kid=%s was removed from its JWKS.".formatted(signer.keyId())));
+        }
+        try {
+            checkIssuer(SignedToken.parseObject(user.claimsJson(), Integer.MAX_VALUE), signingKeys);
+            return Optional.empty();
+        } catch (ParseException | ServiceException e) {
+            return Optional.of(ServiceException.from(e));
+        }
+    }
+
     /**
      * Returns true if this node has no key at all, or may refuse tokens that nodes which started earlier accept. The keys
      * of one URL among several do not count once they have expired on every node, because no other node is better then.
@@ -198,18 +223,24 @@ public final class TokenVerifier {
         return CompletableFuture.allOf(caches.stream().map(operation).toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Returns the keys for the header's algorithm among those with its ID or, if there are none, with no ID. */
     private List<VerificationKey> selectKeys(JWSHeader header) {
+        return selectKeys(header.getKeyID(), header.getAlgorithm(), JwksCache::getKeys);
+    }
+
+    /** Returns the keys for {@code algorithm} among those with {@code tokenKeyId} or, if there are none, with no ID. */
+    private List<VerificationKey> selectKeys(
+            @Nullable String tokenKeyId, JWSAlgorithm algorithm, Function<JwksCache, List<VerificationKey>> keyReader) {
         List<VerificationKey> keys = new ArrayList<>(inlineKeys);
-        caches.forEach(cache -> keys.addAll(cache.getKeys()));
-        boolean isKnownKeyId = keys.stream().anyMatch(key -> Objects.equals(key.keyId(), header.getKeyID()));
-        String keyId = isKnownKeyId ? header.getKeyID() : null;
+        caches.forEach(cache -> keys.addAll(keyReader.apply(cache)));
+        boolean isKnownKeyId = keys.stream().anyMatch(key -> Objects.equals(key.keyId(), tokenKeyId));
+        String keyId = isKnownKeyId ? tokenKeyId : null;
         keys.removeIf(
-                key -> !Objects.equals(key.keyId(), keyId) || !key.algorithms().contains(header.getAlgorithm()));
+                key -> !Objects.equals(key.keyId(), keyId) || !key.algorithms().contains(algorithm));
         return keys;
     }
 
     private AuthenticatedUser verifyToken(SignedToken token) {
+        long keySetVersion = getKeySetVersion();
         JWSHeader header = token.header();
         List<VerificationKey> keys = selectKeys(header);
         if (keys.isEmpty()) {
@@ -236,7 +267,14 @@ public final class TokenVerifier {
                         "aud",
                         audiences.stream().filter(String.class::isInstance).toList());
             }
-            return checkClaims(JWTClaimsSet.parse(claims), claimsJson);
+            VerificationKey signingKey = signingKeys.get(0);
+            return checkClaims(
+                    JWTClaimsSet.parse(claims),
+                    claimsJson,
+                    inlineKeys.contains(signingKey)
+                            ? null
+                            : new AuthenticatedUser.Signer(
+                                    header.getKeyID(), header.getAlgorithm(), signingKey.thumbprint(), keySetVersion));
         } catch (ParseException e) {
             throw GatewayError.TOKEN_INVALID.createException("The token has an invalid claim: " + e.getMessage());
         }
@@ -276,7 +314,8 @@ public final class TokenVerifier {
         }
     }
 
-    private AuthenticatedUser checkClaims(JWTClaimsSet claims, String claimsJson) throws ParseException {
+    private AuthenticatedUser checkClaims(
+            JWTClaimsSet claims, String claimsJson, AuthenticatedUser.@Nullable Signer signer) throws ParseException {
         for (String name : List.of("sub", "iat", "exp", "aud")) {
             if (claims.getClaim(name) == null || "".equals(claims.getClaim(name))) {
                 throw GatewayError.TOKEN_INVALID.createException(
@@ -308,6 +347,7 @@ public final class TokenVerifier {
                     "The token's iat=%s is in the future, so it would be usable for more than maxTokenLifetime=%d s. Remedy: correct the clock of its provider or of this node."
                             .formatted(issuedAt, maxLifetime.toSeconds()));
         }
-        return new AuthenticatedUser(claims.getSubject(), claims.getAudience(), expiresAt.toEpochMilli(), claimsJson);
+        return new AuthenticatedUser(
+                claims.getSubject(), claims.getAudience(), expiresAt.toEpochMilli(), claimsJson, signer);
     }
 }

@@ -40,9 +40,14 @@ import org.slf4j.LoggerFactory;
  * A JWK prepared for verification. Thread-safe.
  *
  * @param issuer the JWK's member {@code issuer}, with which Microsoft Entra ID restricts the tokens that a key may sign
+ * @param thumbprint identifies the key material (RFC 7638)
  */
 record VerificationKey(
-        @Nullable String keyId, @Nullable String issuer, Set<JWSAlgorithm> algorithms, SignatureCheck check) {
+        @Nullable String keyId,
+        @Nullable String issuer,
+        Set<JWSAlgorithm> algorithms,
+        String thumbprint,
+        SignatureCheck check) {
     private static final Logger LOG = LoggerFactory.getLogger(VerificationKey.class);
     /** Stands for the claim {@code tid} in the issuer of a key that signs for every tenant. */
     private static final String TENANT_PLACEHOLDER = "{tenantid}";
@@ -120,11 +125,13 @@ record VerificationKey(
             throw new JOSEException("The key with kid=%s is revoked.".formatted(key.getKeyID()));
         }
         String issuer = JSONObjectUtils.getString(members, "issuer");
+        String thumbprint = key.computeThumbprint().toString();
         if (key instanceof OctetKeyPair keyPair) {
             return new VerificationKey(
                     key.getKeyID(),
                     issuer,
                     restrictAlgorithms(key, JWSAlgorithm.Family.ED),
+                    thumbprint,
                     createEdwardsCheck(keyPair));
         }
         JWSVerifier verifier;
@@ -139,6 +146,7 @@ record VerificationKey(
                 key.getKeyID(),
                 issuer,
                 restrictAlgorithms(key, verifier.supportedJWSAlgorithms()),
+                thumbprint,
                 token -> verifier.verify(token.header(), token.getSigningInput(), token.signature()));
     }
 
@@ -172,6 +180,11 @@ record VerificationKey(
             signature.update(token.getSigningInput());
             return signature.verify(token.signature().decode());
         };
+    }
+
+    /** Returns whether {@code other} accepts exactly the tokens that this key accepts. */
+    boolean isEquivalentTo(VerificationKey other) {
+        return equals(new VerificationKey(other.keyId, other.issuer, other.algorithms, other.thumbprint, check));
     }
 
     boolean isMultiTenant() {

@@ -81,6 +81,9 @@ public final class GatewayService implements AutoCloseable {
     /** Confined to the thread of {@link #ticker}. */
     private long nextTickNanos = System.nanoTime();
 
+    /** The version of the keys against which the open streams were checked. Confined to the thread of {@link #ticker}. */
+    private long checkedKeySetVersion;
+
     @GuardedBy("this")
     private boolean isClosed;
     /**
@@ -292,6 +295,11 @@ public final class GatewayService implements AutoCloseable {
         Collections.shuffle(shuffledActors);
         shuffledActors.forEach(RuleSetActor::onTimer);
         transport.tokenVerifier().refreshKeysIfDue();
+        long keySetVersion = transport.tokenVerifier().getKeySetVersion();
+        if (keySetVersion != checkedKeySetVersion) {
+            checkedKeySetVersion = keySetVersion;
+            threads.backgroundExecutor.execute(transport.connections()::endStreamsOfRemovedKeys);
+        }
         transport.connections().closeStalledStreams(environment.sendBudget());
         readiness.onTimer();
         nextTickNanos = System.nanoTime() + RuleSetActor.TICK_INTERVAL.toNanos();

@@ -442,9 +442,23 @@ public final class RuleSetActor {
 
     private void applyRouting(MetadataView metadata) {
         closeSessionsIfRefused();
+        TokenPolicy previousPolicy = getTokenPolicy();
         if (!isClosed && router.updateRouting(metadata)) {
+            if (!getTokenPolicy().includesPolicy(previousPolicy)) {
+                failSessionsOfRefusedTokens();
+            }
             requests.reevaluateRequests();
             scheduleMisroutedSessions();
+        }
+    }
+
+    private void failSessionsOfRefusedTokens() {
+        for (Session session : List.copyOf(sessionsByUser.values())) {
+            try {
+                session.getUser().checkPolicy(name, getTokenPolicy());
+            } catch (ServiceException e) {
+                session.fail(e);
+            }
         }
     }
 

@@ -95,6 +95,12 @@ public final class Session {
                 actor.getScheduler()::executeInBackground);
     }
 
+    /** Ends the stream with {@code failure} and without a notice of expiry, so that an SDK reconnects only after its retry delay. */
+    public void revokeAccess(ServiceException failure) {
+        // Follows the session's registration, which is a background task too.
+        actor.getScheduler().executeInBackground(() -> fail(failure));
+    }
+
     public Progress getProgress() {
         StreamView currentView = view;
         return currentView == null
@@ -146,7 +152,7 @@ public final class Session {
         actor.getWorkLimiter().chargeWork(userKey, workUnits);
     }
 
-    AuthenticatedUser getUser() {
+    public AuthenticatedUser getUser() {
         return user;
     }
 

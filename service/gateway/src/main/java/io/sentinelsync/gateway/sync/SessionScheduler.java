@@ -20,7 +20,7 @@ final class SessionScheduler extends SlicedWork implements Executor {
     private final Set<Session> retryQueue = new LinkedHashSet<>();
     private final Set<Session> readRetryQueue = new LinkedHashSet<>();
     private final ReadRetryTimer readRetryTimer = new ReadRetryTimer();
-    /** At most one task to open and one to close each connection. */
+    /** At most one task each to open, revoke and close a connection. */
     private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
 
     private final Queue<Runnable> idleTasks = new ArrayDeque<>();

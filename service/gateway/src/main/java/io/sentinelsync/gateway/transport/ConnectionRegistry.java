@@ -166,6 +166,11 @@ public final class ConnectionRegistry {
                 StreamConnection.CLOSE_TIMEOUT_MILLIS);
     }
 
+    /** Ends the streams whose tokens the current keys refuse. Parses the claims of each stream, so it must not run on an event loop. */
+    public void endStreamsOfRemovedKeys() {
+        streams.forEach(StreamConnection::endIfKeyRemoved);
+    }
+
     /** Starts a {@link Drain} unless one has started, and returns its completion. */
     public synchronized CompletableFuture<Void> drainStreams() {
         Drain current = drain;

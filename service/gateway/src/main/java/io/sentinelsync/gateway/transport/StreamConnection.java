@@ -144,6 +144,8 @@ abstract class StreamConnection implements SessionOutput {
         context.connections().addStream(this);
         Session opened = caller.actor().openSession(caller.user(), request, this);
         session = opened;
+        // The last check of all streams can have run between the token's verification and this point.
+        endIfKeyRemoved();
         var tracker = new DeliveryTracker(context.deliveryTrackers(), this, userId, ruleSet, request);
         delivery = tracker;
         channel.pipeline().addFirst("delivery", tracker);
@@ -249,6 +251,14 @@ abstract class StreamConnection implements SessionOutput {
                 context.connections().sendRefusal(channel, failure, arrivedAtNanos, sender);
             }
         });
+    }
+
+    /** Thread-safe. */
+    final void endIfKeyRemoved() {
+        Session opened = session;
+        if (opened != null) {
+            context.tokenVerifier().findRevocation(opened.getUser()).ifPresent(opened::revokeAccess);
+        }
     }
 
     /** Makes the SDK reconnect without its retry delay, which it would apply if the server closed first. Thread-safe. */

@@ -47,6 +47,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -570,6 +571,39 @@ class TokenVerifierTest {
         now = now.plusSeconds(2);
 
         assertThat(verifyToken(verifier, signToken(key, Map.of()))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "outage,",
+        "empty,",
+        "added,",
+        "removed,TOKEN_INVALID",
+        "replaced,TOKEN_INVALID",
+        "restricted,TOKEN_ISSUER_MISMATCH"
+    })
+    void revokesVerifiedTokenOnlyIfFetchedKeysRefuseIt(String change, @Nullable String expectedCode) throws Exception {
+        JWK key = generateKey("ES256", "key-1");
+        JWK otherKey = generateKey("ES256", "key-2");
+        publishedKeys = new JWKSet(key).toString();
+        TokenVerifier verifier = createVerifier(null);
+        AuthenticatedUser user = verifier.verifyAuthorization("Bearer " + signToken(key, Map.of()), false)
+                .join();
+
+        publishedKeys = switch (change) {
+            case "outage" -> null;
+            case "empty" -> new JWKSet().toString();
+            case "added" -> new JWKSet(List.of(otherKey, key)).toString();
+            case "removed" -> new JWKSet(otherKey).toString();
+            case "replaced" -> new JWKSet(generateKey("ES256", "key-1")).toString();
+            default -> new JWKSet(key).toString().replace("\"kid\"", "\"issuer\":\"https://other.example\",\"kid\"");
+        };
+        now = now.plusSeconds(2 * 3600);
+        verifier.refreshKeysIfDue();
+
+        assertThat(fetchCount).hasValue(2);
+        assertThat(verifier.findRevocation(user).map(ServiceException::getCode))
+                .isEqualTo(Optional.ofNullable(expectedCode));
     }
 
     @Test

@@ -91,18 +91,33 @@ class AdmissionTest {
     }
 
     @Test
-    void servesSessionOfRemovedAudienceOnlyUntilTheRulesChangeInPlace() {
+    void endsSessionOfRemovedAudienceBeforeTheNextRow() {
         connectClient();
-        routeWithOtherPolicy(firstStream);
-        simulation.source.writeDocument("jobs", "2", "ana", "repair");
-        long lastCheckpointId = simulation.publishCheckpoint();
 
-        firstStream.changeRules();
-        firstStream.finishResnapshot();
+        routeWithOtherPolicy(firstStream);
+        simulation.deliverMessages();
+        simulation.source.writeDocument("jobs", "2", "ana", "repair");
         simulation.publishCheckpoint();
 
         assertThat(ana.isConnected()).isFalse();
-        assertThat(ana.client.getCheckpointId()).isEqualTo(lastCheckpointId);
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1");
+    }
+
+    @Test
+    void keepsSessionWhoseAudienceRemainsWhenAnotherIsRemoved() {
+        var widePolicy = new TokenPolicy(List.of(ModelCluster.AUDIENCE, "payroll"), null);
+        cluster.putRuleSet(
+                new RuleSetRecord(cluster.getRouting().name(), widePolicy, firstStream.getId(), null, 0, 0, 0));
+        connectClient();
+
+        cluster.routeToStream(firstStream, 0);
+        cluster.routeToCandidate(cluster.createStream(), 1000);
+        simulation.deliverMessages();
+        simulation.source.writeDocument("jobs", "2", "ana", "repair");
+        simulation.publishCheckpoint();
+
+        assertThat(ana.isConnected()).isTrue();
+        assertThat(ana.client.getRows()).containsOnlyKeys("jobs/1", "jobs/2");
     }
 
     @ParameterizedTest
