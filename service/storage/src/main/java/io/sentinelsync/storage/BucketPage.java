@@ -7,8 +7,8 @@ import io.sentinelsync.stream.Operation;
 import java.util.List;
 
 /**
- * Operations that take a client from its position to {@code nextAfter}. The caller must send a page as one data line. A
- * single MOVE stands for all of the page's compacted operations, so the client's checksum is valid only at the end of
+ * Operations that take a client from its position to {@code nextAfter}. The caller must send a page as one data line. Up
+ * to two MOVEs stand for all of the page's omitted operations, so the client's checksum is valid only at the end of
  * the page.
  *
  * @param operations in ascending ID order. For a position below the resume floor they start with CLEAR, and their IDs

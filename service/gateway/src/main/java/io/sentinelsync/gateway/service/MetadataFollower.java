@@ -82,10 +82,9 @@ final class MetadataFollower {
         if (appliedMetadata != null && metadata.getVersion() <= appliedMetadata.getVersion()) {
             actors.values().forEach(RuleSetActor::resetMetadataVersion);
         }
-        if (appliedMetadata != null
-                && !appliedMetadata.isEnabled(FeatureLevel.LEVEL_6)
-                && metadata.isEnabled(FeatureLevel.LEVEL_6)) {
-            // Pages from storage nodes of release 0.5.0 can contain rows of earlier rules (I11).
+        if (appliedMetadata != null && !appliedMetadata.get(FeatureLevel.KEY).equals(metadata.get(FeatureLevel.KEY))) {
+            // Pages from storage nodes of earlier releases can contain superseded rows, or those of earlier rules
+            // (I11).
             environment.pageCache().discardPages();
         }
         appliedMetadata = metadata;

@@ -26,6 +26,12 @@ final class BucketCursor {
     /** The marker that the client stores for {@code nextRange}, if that range needs one. */
     private @Nullable ResumeMarker marker;
 
+    /** Whether this connection has completed a checkpoint of the bucket. Until then, the user may have had no access at {@code afterOpId}. */
+    private boolean isLive;
+
+    /** No PUT above {@code afterOpId} is superseded by an operation up to this ID. */
+    private long checkedOpId;
+
     private boolean isAnnounced;
     private int announcedChecksum;
     private int announcedCount;
@@ -119,10 +125,22 @@ final class BucketCursor {
         return nextRange != null || afterOpId < announcedLastOpId;
     }
 
-    /** Returns the next unsent operations of the announced checkpoint, or null if they must be read from storage. */
+    /**
+     * Returns the next unsent operations of the announced checkpoint, or null if they must be read from storage. Like storage,
+     * the first transfer omits superseded row versions (I11).
+     */
     @Nullable
     DataLine findUnsentLine() {
-        return nextRange == null ? bucket.findLine(afterOpId, announcedLastOpId) : null;
+        if (nextRange != null) {
+            return null;
+        }
+        if (!isLive && checkedOpId != announcedLastOpId) {
+            if (bucket.mayHaveSupersededRows(afterOpId, announcedLastOpId)) {
+                return bucket.findCompactedLine(afterOpId, announcedLastOpId);
+            }
+            checkedOpId = announcedLastOpId;
+        }
+        return bucket.findLine(afterOpId, announcedLastOpId);
     }
 
     void advancePast(DataLine line) {
@@ -135,6 +153,7 @@ final class BucketCursor {
     }
 
     void completeThrough(long checkpointId) {
+        isLive = true;
         afterOpId = checkpointId;
         lastSentOpId = announcedLastOpId;
         nextRange = null;

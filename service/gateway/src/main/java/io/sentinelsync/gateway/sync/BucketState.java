@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.storage.BucketSummary;
 import io.sentinelsync.storage.ReadPoint;
@@ -14,6 +15,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +52,9 @@ final class BucketState {
     private static final CharMatcher ESCAPED_CHARACTERS = CharMatcher.anyOf("\"\\");
 
     private static final Pattern CLIENT_NAME_PREFIX = Pattern.compile("([0-9a-f]{12})#");
+
+    /** A mutable copy of consecutive operations, which follow the one with {@code previousOpId}. */
+    private record OperationRange(long previousOpId, List<Operation> operations) {}
 
     private final StreamView view;
     private final String name;
@@ -263,7 +268,7 @@ final class BucketState {
      */
     @Nullable
     DataLine findLine(long afterOpId, long lastOpId) {
-        if (!isLoaded || afterOpId < baseOpId) {
+        if (!hasOperationsAfter(afterOpId)) {
             return null;
         }
         Map.Entry<Long, DataLine> next = sharedLines == null ? null : sharedLines.higherEntry(afterOpId);
@@ -274,12 +279,12 @@ final class BucketState {
                 return shared;
             }
             if (shared.getAfterOpId() <= afterOpId) {
-                return createLine(afterOpId, Math.min(lastOpId, shared.getLastOpId()), false);
+                return createLine(selectRange(afterOpId, Math.min(lastOpId, shared.getLastOpId())), false);
             }
             throughOpId = Math.min(lastOpId, shared.getAfterOpId());
         }
         boolean isShared = subscribers.size() > 1;
-        DataLine line = createLine(afterOpId, throughOpId, isShared);
+        DataLine line = createLine(selectRange(afterOpId, throughOpId), isShared);
         if (line != null && isShared) {
             if (sharedLines == null) {
                 sharedLines = new TreeMap<>();
@@ -289,7 +294,54 @@ final class BucketState {
         return line;
     }
 
-    private @Nullable DataLine createLine(long afterOpId, long throughOpId, boolean isShared) {
+    /** Returns false if memory shows that no operation up to {@code lastOpId} supersedes a PUT above {@code afterOpId}. */
+    boolean mayHaveSupersededRows(long afterOpId, long lastOpId) {
+        return !hasOperationsAfter(afterOpId)
+                || replaceSupersededRows(selectRange(afterOpId, lastOpId).operations());
+    }
+
+    /**
+     * Like {@link #findLine}, with a MOVE for each superseded PUT. Also returns null unless one line reaches {@code lastOpId}: a client
+     * that stored a MOVE without the superseding operation would need a {@link ResumeMarker}, in case a restore undoes that operation.
+     */
+    @Nullable
+    DataLine findCompactedLine(long afterOpId, long lastOpId) {
+        if (!hasOperationsAfter(afterOpId)) {
+            return null;
+        }
+        OperationRange range = selectRange(afterOpId, lastOpId);
+        replaceSupersededRows(range.operations());
+        DataLine line = createLine(range, false);
+        return line != null && line.getLastOpId() == lastOpId ? line : null;
+    }
+
+    /** Returns whether it has replaced a PUT of {@code operations} by a MOVE. */
+    private static boolean replaceSupersededRows(List<Operation> operations) {
+        Set<Bytes> laterRowKeys = new HashSet<>();
+        boolean isReplaced = false;
+        for (int index = operations.size() - 1; index >= 0; index--) {
+            Operation operation = operations.get(index);
+            if (!laterRowKeys.add(operation.rowKey()) && operation.kind() == Operation.Kind.PUT) {
+                operations.set(
+                        index,
+                        new Operation(
+                                operation.bucket(),
+                                operation.opId(),
+                                Operation.Kind.MOVE,
+                                operation.checksum(),
+                                Bytes.EMPTY,
+                                Bytes.EMPTY));
+                isReplaced = true;
+            }
+        }
+        return isReplaced;
+    }
+
+    private boolean hasOperationsAfter(long afterOpId) {
+        return isLoaded && afterOpId >= baseOpId;
+    }
+
+    private OperationRange selectRange(long afterOpId, long throughOpId) {
         List<Operation> operations = new ArrayList<>(2);
         long previousOpId = baseOpId;
         for (Iterator<Operation> iterator = iterateNewestFirst(); iterator.hasNext(); ) {
@@ -303,6 +355,11 @@ final class BucketState {
             }
         }
         Collections.reverse(operations);
+        return new OperationRange(previousOpId, operations);
+    }
+
+    private @Nullable DataLine createLine(OperationRange range, boolean isShared) {
+        List<Operation> operations = range.operations();
         int maxBytes = view.allowsPartialCheckpoints() ? PartialCheckpoints.MAX_LINE_BYTES : MAX_LINE_BYTES;
         int count = 0;
         for (long size = 0; count < operations.size() && size < maxBytes; count++) {
@@ -310,7 +367,7 @@ final class BucketState {
         }
         List<Operation> included = count == operations.size() ? operations : List.copyOf(operations.subList(0, count));
         return view.getDecompressor().hasDictionaries(included)
-                ? new DataLine(clientName, previousOpId, false, included, view.getDecompressor(), isShared)
+                ? new DataLine(clientName, range.previousOpId(), false, included, view.getDecompressor(), isShared)
                 : null;
     }
 

@@ -16,6 +16,7 @@ import io.sentinelsync.gateway.protocol.SyncLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,32 @@ class SessionTest {
         assertThat(syncClient.receivedWrites)
                 .as("writes after a reconnect without a bump")
                 .isNotEmpty();
+    }
+
+    @Test
+    void sendsSupersededVersionsInMemoryOnlyToClientsThatHadTheBucket() {
+        // The operations of a widely shared bucket stay in memory for 10 s.
+        List<SimulatedClient> clients = IntStream.range(0, 32)
+                .mapToObj(index -> simulation.connectClient("user" + index))
+                .toList();
+        source.writeDocument("notices", "1", "", "replaced text");
+        source.writeDocument("notices", "2", "", "deleted text");
+        source.writeDocument("notices", "1", "", "current text");
+        source.writeDocument("notices", "2", "", null);
+        simulation.publishCheckpoint();
+
+        SimulatedClient ben = simulation.connectClient("ben");
+
+        assertThat(cluster.countPageReads("notices")).isZero();
+        assertThat(encodeReceivedLines(clients.get(0))).contains("replaced text", "deleted text", "current text");
+        assertThat(encodeReceivedLines(ben)).contains("current text").doesNotContain("replaced text", "deleted text");
+    }
+
+    private static String encodeReceivedLines(SimulatedClient client) {
+        return client.receivedWrites.stream()
+                .flatMap(List::stream)
+                .map(line -> line.encode(Encoding.NDJSON, new BinaryWriter()).toUtf8())
+                .collect(Collectors.joining());
     }
 
     @Test

@@ -35,6 +35,7 @@ public final class BucketStore implements AutoCloseable {
     private final EngineLimits limits;
     private final PackLog packLog;
     private final HeadWriteTracker headWrites;
+    private final SupersededWindowCache supersededWindows = new SupersededWindowCache();
 
     /** Orders appends against rewrites of bucket heads. Fair, so that compaction cannot starve the feed. */
     private final ReentrantLock writeLock = new ReentrantLock(true);
@@ -103,7 +104,7 @@ public final class BucketStore implements AutoCloseable {
             PartitionState state = partitions;
             RocksView view = database.openView();
             if (state.getGeneration() == partitions.getGeneration()) {
-                return new StoreView(view, state, limits);
+                return new StoreView(view, state, limits, supersededWindows);
             }
             view.close();
         }

@@ -21,7 +21,7 @@ final class CompactionPolicy {
     /**
      * Each unswept operation supersedes at most one other, so their number and size estimate the superseded share. A
      * sweep is due at a fifth of the swept entries, or at half of them in a small bucket, or at half of their bytes.
-     * It is also due once a page cannot examine all unswept entries, because the page would then send superseded rows.
+     * It is also due once the unswept entries exceed a page's lookahead, because downloads then need a {@link SupersededWindow}.
      */
     static boolean needsSweep(BucketHead head, CompactionBounds bounds, EngineLimits limits) {
         if (head.sweptOpId >= bounds.horizonOpId()) {

@@ -19,7 +19,7 @@ public record EngineLimits(
         long extentBytes) {
     public static final EngineLimits DEFAULT = new EngineLimits(128, 512, 2048, 200_000, 8 << 10, 8 << 20);
 
-    /** Returns how many unswept entries after a page are searched for operations that supersede the page's rows. */
+    /** Returns how many unswept entries after a page are searched for superseding operations without a {@link SupersededWindow}. */
     int getLookaheadEntryCount() {
         return 16 * pageEntryCount;
     }

@@ -15,33 +15,37 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Builds one page of one bucket, in memory and time that do not depend on the size of the bucket.
+ * Builds one page of one bucket, in memory that does not depend on the size of the bucket.
  *
- * <p>A page never has a REMOVE at or below the resume floor, or a PUT that an operation at or below the floor supersedes,
- * whatever position the client reports. Between a rise of the floor and the bucket's next sweep, a page therefore searches all
- * unswept entries up to the floor.
+ * <p>A page never has a REMOVE at or below the resume floor, or a PUT that an operation up to the read point supersedes. The
+ * client chooses its position, and may have been granted the bucket after such a row was replaced or removed (I11).
  */
 final class PageReader {
     private final BucketView view;
     private final BucketHead head;
     private final EngineLimits limits;
     private final CompactionBounds bounds;
+    private final SupersededWindowCache windows;
+
+    /** The bucket's last operation at the read point. */
+    private final BucketPosition last;
 
     /** Every entry that the client needs up to {@link #end}, in ID order. */
     private final List<IndexEntry> entries = new ArrayList<>();
 
     private BucketPosition end;
 
-    PageReader(BucketView view, EngineLimits limits, CompactionBounds bounds) {
+    PageReader(BucketView view, EngineLimits limits, CompactionBounds bounds, SupersededWindowCache windows) {
         this.view = view;
         this.limits = limits;
         this.bounds = bounds;
         head = view.head();
-        end = view.findPosition(view.throughOpId());
+        this.windows = windows;
+        last = view.findPosition(view.throughOpId());
+        end = last;
     }
 
     BucketPage readPage(BucketRange range, long maxBytes, PayloadReader payloads) {
-        BucketPosition last = end;
         long lastOpId = last.opId();
         Optional<DownloadState> continuation = decodeContinuation(range);
         boolean isDiverged = continuation.filter(this::hasDivergedHistory).isPresent();
@@ -59,9 +63,7 @@ final class PageReader {
 
         collectEntries(start.opId());
         collectSweptRemoves(removesAfterOpId);
-        // A client that reconnects still receives each recent write, as it would have on the connection that it lost.
-        boolean isBulkDownload = start.opId() == 0 || range.continuation().length() > 0;
-        skipSupersededEntries(isBulkDownload ? lastOpId : Math.min(lastOpId, bounds.horizonOpId()), start.opId() == 0);
+        skipSupersededEntries(start.opId() == 0);
 
         List<Operation> operations = readOperations(maxBytes, payloads);
         int omittedChecksum = end.checksum()
@@ -70,7 +72,7 @@ final class PageReader {
         if (resumed.isEmpty()) {
             insertClear(operations, omittedChecksum);
         } else {
-            insertMove(operations, start.opId(), omittedChecksum);
+            insertMoves(operations, start, omittedChecksum);
         }
         var next = new DownloadState(
                 end.opId(),
@@ -165,38 +167,41 @@ final class PageReader {
         entries.sort(Comparator.comparingLong(IndexEntry::opId));
     }
 
-    /** Omits what operations up to {@code throughOpId} supersede, so that downloads do not grow between sweeps. */
-    private void skipSupersededEntries(long throughOpId, boolean clientIsEmpty) {
+    /** Omits what operations up to the read point supersede, and the REMOVEs that the client does not need. */
+    private void skipSupersededEntries(boolean clientIsEmpty) {
         var superseders = new Superseders();
         for (IndexEntry entry : entries) {
-            if (entry.opId() > head.sweptOpId && entry.opId() <= throughOpId) {
+            if (entry.opId() > head.sweptOpId) {
                 superseders.addEntry(entry);
             }
         }
-        addLaterSuperseders(superseders, throughOpId);
-        long omittedRemovesOpId = clientIsEmpty ? throughOpId : getFloorOpId();
-        entries.removeIf(
-                entry -> superseders.isSuperseded(entry) || (entry.isRemove() && entry.opId() <= omittedRemovesOpId));
+        Optional<SupersededWindow> window = addLaterSuperseders(superseders);
+        long omittedRemovesOpId = clientIsEmpty ? view.throughOpId() : getFloorOpId();
+        entries.removeIf(entry -> superseders.isSuperseded(entry)
+                || (entry.isRemove()
+                        ? entry.opId() <= omittedRemovesOpId
+                        : window.isPresent() && window.get().isSuperseded(entry.opId(), view.throughOpId())));
     }
 
-    /** {@link CompactionPolicy} sweeps a bucket that has more unswept entries below the horizon than this examines. */
-    private void addLaterSuperseders(Superseders superseders, long throughOpId) {
+    /** Searches the unswept entries after the page. If they exceed the lookahead, returns a window that has the other results. */
+    private Optional<SupersededWindow> addLaterSuperseders(Superseders superseders) {
         long afterOpId = Math.max(end.opId(), head.sweptOpId);
-        if (afterOpId >= throughOpId) {
-            return;
+        if (entries.isEmpty() || afterOpId >= last.opId()) {
+            return Optional.empty();
         }
+        long firstOpId = entries.get(0).opId();
+        long lastOpId = entries.get(entries.size() - 1).opId();
+        Optional<SupersededWindow> cached = windows.findWindow(view, firstOpId, lastOpId);
         Set<RowHash> rowHashes = entries.stream().map(IndexEntry::rowHash).collect(Collectors.toSet());
-        long floorOpId = getFloorOpId();
         int[] remainingCount = {limits.getLookaheadEntryCount()};
-        view.visitEntries(afterOpId, entry -> {
-            if (entry.opId() > throughOpId) {
-                return false;
-            }
-            if (rowHashes.contains(entry.rowHash())) {
-                superseders.addEntry(entry);
-            }
-            return entry.opId() <= floorOpId || --remainingCount[0] > 0;
-        });
+        view.visitEntries(
+                Math.max(afterOpId, cached.map(SupersededWindow::getScannedOpId).orElse(0L)), entry -> {
+                    if (rowHashes.contains(entry.rowHash())) {
+                        superseders.addEntry(entry);
+                    }
+                    return --remainingCount[0] > 0;
+                });
+        return remainingCount[0] > 0 ? cached : Optional.of(windows.loadWindow(view, firstOpId, lastOpId, limits));
     }
 
     /** Ends the page at {@code maxBytes} of plain rows, because that is what the gateway holds and sends. */
@@ -221,22 +226,32 @@ final class PageReader {
                 ? end.opId()
                 : Math.max(1, operations.get(0).opId() - 1);
         operations.add(0, createMarker(Operation.Kind.CLEAR, opId, checksum));
-        insertMove(operations, 0, 0);
+        appendMove(operations, 0);
     }
 
-    /** The client resumes from the ID of the last operation, so a page must end at {@link #end}. */
-    private void insertMove(List<Operation> operations, long afterOpId, int checksum) {
-        if (operations.isEmpty() || operations.get(operations.size() - 1).opId() < end.opId()) {
-            operations.add(createMarker(Operation.Kind.MOVE, end.opId(), checksum));
-        } else if (checksum != 0) {
+    /** Adds a MOVE for the omitted operations before the last entry, which precedes every row that has one, and one for the later ones. */
+    private void insertMoves(List<Operation> operations, BucketPosition start, int omittedChecksum) {
+        int trailingChecksum = entries.isEmpty()
+                ? omittedChecksum
+                : end.checksum() - entries.get(entries.size() - 1).bucketChecksum();
+        if (omittedChecksum != trailingChecksum) {
             // An operation was omitted, so the IDs have a gap.
             int index = 0;
-            while (operations.get(index).opId() == afterOpId + index + 1) {
+            while (operations.get(index).opId() == start.opId() + index + 1) {
                 index++;
             }
             operations.add(
                     index,
-                    createMarker(Operation.Kind.MOVE, operations.get(index).opId() - 1, checksum));
+                    createMarker(
+                            Operation.Kind.MOVE, operations.get(index).opId() - 1, omittedChecksum - trailingChecksum));
+        }
+        appendMove(operations, trailingChecksum);
+    }
+
+    /** The client resumes from the ID of the last operation, so a page must end at {@link #end}. */
+    private void appendMove(List<Operation> operations, int checksum) {
+        if (operations.isEmpty() || operations.get(operations.size() - 1).opId() < end.opId()) {
+            operations.add(createMarker(Operation.Kind.MOVE, end.opId(), checksum));
         }
     }
 

@@ -17,8 +17,10 @@ public final class StoreView implements AutoCloseable {
     private final PartitionState partitions;
     private final EngineLimits limits;
     private final PayloadReader payloads;
+    private final SupersededWindowCache windows;
 
-    StoreView(RocksView storeView, PartitionState partitions, EngineLimits limits) {
+    StoreView(RocksView storeView, PartitionState partitions, EngineLimits limits, SupersededWindowCache windows) {
+        this.windows = windows;
         this.storeView = storeView;
         this.partitions = partitions;
         this.limits = limits;
@@ -40,7 +42,8 @@ public final class StoreView implements AutoCloseable {
         for (BucketRange range : ranges) {
             long remainingBytes = Math.max(1, maxBytes) - usedBytes;
             Optional<BucketPage> page = openView(range.bucket(), throughOpId)
-                    .map(view -> new PageReader(view, limits, bounds).readPage(range, remainingBytes, payloads));
+                    .map(view ->
+                            new PageReader(view, limits, bounds, windows).readPage(range, remainingBytes, payloads));
             if (page.isPresent()) {
                 usedBytes += page.get().operations().stream()
                         .mapToLong(Operation::estimatePlainSize)

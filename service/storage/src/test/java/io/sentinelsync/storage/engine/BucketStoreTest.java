@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketStoreTest {
     private static final String BUCKET = "jobs[\"u1\"]";
@@ -120,7 +121,8 @@ class BucketStoreTest {
         model.removeRow(BUCKET, 0);
         publishCheckpoint();
 
-        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT, Operation.Kind.MOVE);
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .containsExactly(Operation.Kind.MOVE, Operation.Kind.PUT, Operation.Kind.MOVE);
     }
 
     @Test
@@ -142,7 +144,8 @@ class BucketStoreTest {
         compactStore(model.getHead().checkpointId(), client.getRange().afterOpId());
 
         assertThat(syncClient(client)).containsExactly(Operation.Kind.REMOVE);
-        assertThat(syncClient(new ModelClient(BUCKET))).containsExactly(Operation.Kind.PUT, Operation.Kind.MOVE);
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .containsExactly(Operation.Kind.MOVE, Operation.Kind.PUT, Operation.Kind.MOVE);
     }
 
     @Test
@@ -262,6 +265,50 @@ class BucketStoreTest {
                 .hasSize(remainingRowCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void sendsNoVersionThatIsSupersededBeyondThePageLookahead(long afterOpId) {
+        removeRowsBeyondLookahead();
+        long earlierCheckpointId = model.getHead().checkpointId();
+        IntStream.range(500, 1200).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+        long checkpointId = publishCheckpoint();
+        model.putRow(BUCKET, 300, 10);
+        long laterCheckpointId = publishCheckpoint();
+
+        // The later downloads use the scans of the first one.
+        for (long readOpId : List.of(checkpointId, earlierCheckpointId, laterCheckpointId)) {
+            assertThat(readOperations(new BucketRange(BUCKET, afterOpId), readOpId))
+                    .filteredOn(operation -> operation.kind() == Operation.Kind.PUT)
+                    .containsExactlyInAnyOrderElementsOf(
+                            model.computeRows(BUCKET, readOpId).values());
+        }
+    }
+
+    @Test
+    void sendsNoRecentSupersededVersionToClientThatReportsAnOldPosition() {
+        model.putRow(BUCKET, 0, 10);
+        model.putRow(BUCKET, 1, 10);
+        model.putRow(BUCKET, 1, 10);
+        model.removeRow(BUCKET, 0);
+
+        assertThat(readOperations(new BucketRange(BUCKET, 1), publishCheckpoint()))
+                .map(Operation::kind)
+                .containsExactly(Operation.Kind.MOVE, Operation.Kind.PUT, Operation.Kind.REMOVE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A reported position is not authenticated; see journal/bugs/storage/bug-superseded-rows-reach-new-reader.md",
+            withExceptions = AssertionError.class)
+    void sendsNoRemovedRowIdToClientThatNeverHeldTheRow() {
+        model.putRow(BUCKET, 0, 10);
+        model.removeRow(BUCKET, 0);
+
+        assertThat(readOperations(new BucketRange(BUCKET, 1), publishCheckpoint()))
+                .noneMatch(operation -> operation.rowKey().length() > 0);
+    }
+
     /** The removals exceed the page lookahead, and a client can report any position and any continuation. */
     @ParameterizedTest
     @ValueSource(longs = {-1, 0, 1, Long.MAX_VALUE})
@@ -273,15 +320,7 @@ class BucketStoreTest {
                 ? new BucketRange(BUCKET, 1)
                 : new BucketRange(BUCKET, 1, new DownloadState(1, 0, removesAfterOpId, false, 0, 0, false).encode());
 
-        List<Operation> operations = new ArrayList<>();
-        for (boolean hasMore = true; hasMore; ) {
-            BucketPage page = readPage(range, checkpointId);
-            operations.addAll(page.operations());
-            range = page.getNextRange();
-            hasMore = page.hasMore();
-        }
-
-        assertThat(operations)
+        assertThat(readOperations(range, checkpointId))
                 .filteredOn(operation -> operation.rowKey().length() > 0)
                 .hasSize(remainingRowCount)
                 .containsExactlyInAnyOrderElementsOf(
@@ -478,6 +517,18 @@ class BucketStoreTest {
         return client.syncToCheckpoint(model, checkpointId, range -> readPage(range, checkpointId)).stream()
                 .map(Operation::kind)
                 .toList();
+    }
+
+    private List<Operation> readOperations(BucketRange firstRange, long checkpointId) {
+        BucketRange range = firstRange;
+        List<Operation> operations = new ArrayList<>();
+        for (boolean hasMore = true; hasMore; ) {
+            BucketPage page = readPage(range, checkpointId);
+            operations.addAll(page.operations());
+            range = page.getNextRange();
+            hasMore = page.hasMore();
+        }
+        return operations;
     }
 
     private BucketPage readPage(BucketRange range, long checkpointId) {
