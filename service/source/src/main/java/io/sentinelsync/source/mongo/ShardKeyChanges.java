@@ -2,12 +2,16 @@ package io.sentinelsync.source.mongo;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.DocumentKey;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.bson.BsonTimestamp;
@@ -61,7 +65,15 @@ final class ShardKeyChanges {
     /** An estimate for a {@link History} with its keys. */
     private static final int HISTORY_BYTES = 1024;
 
+    private final EventBuffer.EventQueue events;
+    private final long[] deleteHashes;
+    private final long maxHistoryCount;
+
+    /** Each is removed at its last event. An outage is one interval, whose histories need not fit into memory together. */
     private final Map<TransactionDocument, History> histories = new HashMap<>();
+
+    /** An upper bound on the number of histories, for each transaction that has some and is not loaded yet. */
+    private final Long2IntOpenHashMap unloadedCounts = new Long2IntOpenHashMap(0);
 
     /**
      * Reads {@code events}, which hold whole transactions.
@@ -69,42 +81,45 @@ final class ShardKeyChanges {
      * @param deleteHashes the {@link #computeHash} of each delete within a transaction
      */
     ShardKeyChanges(EventBuffer.EventQueue events, long[] deleteHashes, long maxBytes) {
-        if (deleteHashes.length == 0) {
-            return;
-        }
-        Arrays.sort(deleteHashes);
-        visitTransactionWrites(events, event -> {
-            if (event.isInsert() && Arrays.binarySearch(deleteHashes, computeHash(event)) >= 0) {
-                histories.putIfAbsent(TransactionDocument.from(event), new History());
-                if (histories.size() > maxBytes / HISTORY_BYTES) {
-                    throw TransactionAssembler.createOverflowError(
-                            "%d changes of a shard key".formatted(maxBytes / HISTORY_BYTES));
+        this.events = events;
+        this.deleteHashes = deleteHashes;
+        maxHistoryCount = maxBytes / HISTORY_BYTES;
+        if (deleteHashes.length > 0) {
+            Arrays.sort(deleteHashes);
+            visitTransactionWrites(event -> {
+                if (needsHistory(event)) {
+                    unloadedCounts.addTo(event.transactionId(), 1);
                 }
-            }
-        });
-        visitHistories(
-                events,
-                (event, history) ->
-                        history.keyFields.addAll(event.readDocumentKey().keySet()));
-        visitHistories(events, ShardKeyChanges::replayEvent);
+            });
+        }
     }
 
     static long computeHash(ShardEvent event) {
         return event.transactionId() * 31 + event.computeIdHash();
     }
 
-    /** Takes the events in their order, and returns what replaces {@code raw}, or null if it is omitted. */
+    /** Takes each event as it leaves the queue, and returns what replaces {@code raw}, or null if it is omitted. */
     @Nullable
     Bytes rewriteEvent(Bytes raw) {
-        if (histories.isEmpty()) {
+        if (histories.isEmpty() && unloadedCounts.isEmpty()) {
             return raw;
         }
         ShardEvent event = ShardEvent.parse(raw);
-        History history = isTransactionWrite(event) ? histories.get(TransactionDocument.from(event)) : null;
+        if (!isTransactionWrite(event)) {
+            return raw;
+        }
+        if (unloadedCounts.containsKey(event.transactionId())) {
+            loadHistories(event);
+        }
+        TransactionDocument document = TransactionDocument.from(event);
+        History history = histories.get(document);
         if (history == null) {
             return raw;
         }
         int index = history.nextIndex++;
+        if (history.nextIndex == history.eventCount) {
+            histories.remove(document);
+        }
         List<Integer> liveIndexes = history.lastIndexes.values().stream()
                 .filter(last -> last != ABSENT)
                 .toList();
@@ -130,18 +145,52 @@ final class ShardKeyChanges {
                 history.hasReorderedInsert ? ShardEvent.REORDERED_INSERT : operation, history.removalTimes);
     }
 
-    private void visitHistories(EventBuffer.EventQueue events, BiConsumer<ShardEvent, History> visitor) {
-        if (!histories.isEmpty()) {
-            visitTransactionWrites(events, event -> {
-                History history = histories.get(TransactionDocument.from(event));
+    private boolean needsHistory(ShardEvent event) {
+        return event.isInsert() && Arrays.binarySearch(deleteHashes, computeHash(event)) >= 0;
+    }
+
+    /** Loads the transaction that begins with {@code first}, which has just left the queue, and as many of the next ones as fit. */
+    private void loadHistories(ShardEvent first) {
+        Consumer<Consumer<ShardEvent>> remainingWrites = visitor -> {
+            visitor.accept(first);
+            visitTransactionWrites(visitor);
+        };
+        LongSet transactionIds = new LongOpenHashSet();
+        var requestedCount = new AtomicLong(histories.size());
+        remainingWrites.accept(event -> {
+            long id = event.transactionId();
+            if (unloadedCounts.containsKey(id)
+                    && (requestedCount.addAndGet(unloadedCounts.get(id)) <= maxHistoryCount
+                            || transactionIds.isEmpty())) {
+                unloadedCounts.remove(id);
+                transactionIds.add(id);
+            }
+            if (transactionIds.contains(id) && needsHistory(event)) {
+                histories.computeIfAbsent(TransactionDocument.from(event), document -> new History());
+                if (histories.size() > maxHistoryCount) {
+                    throw TransactionAssembler.createOverflowError(
+                            "%d changes of a shard key".formatted(maxHistoryCount));
+                }
+            }
+        });
+        for (BiConsumer<ShardEvent, History> step :
+                List.<BiConsumer<ShardEvent, History>>of(ShardKeyChanges::addKeyFields, ShardKeyChanges::replayEvent)) {
+            remainingWrites.accept(event -> {
+                History history = transactionIds.contains(event.transactionId())
+                        ? histories.get(TransactionDocument.from(event))
+                        : null;
                 if (history != null) {
-                    visitor.accept(event, history);
+                    step.accept(event, history);
                 }
             });
         }
     }
 
-    private static void visitTransactionWrites(EventBuffer.EventQueue events, Consumer<ShardEvent> visitor) {
+    private static void addKeyFields(ShardEvent event, History history) {
+        history.keyFields.addAll(event.readDocumentKey().keySet());
+    }
+
+    private void visitTransactionWrites(Consumer<ShardEvent> visitor) {
         events.visitEvents(raw -> {
             ShardEvent event = ShardEvent.parse(raw);
             if (isTransactionWrite(event)) {

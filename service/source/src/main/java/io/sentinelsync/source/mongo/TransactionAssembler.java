@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An <em>interval</em> is the events before one sentinel event and after the previous one. A transaction belongs to the interval
  * of its first event, and its later events move to that interval's end. Their documents stay locked until their part is logged, so
- * they overtake no write of the same document. An interval is held until {@link CommitListing}s show that its transactions have ended.
+ * they overtake no write of the same document. From its first selected write of a transaction on, an interval is held until {@link CommitListing}s show that its transactions have ended.
  *
  * <p><b>Invariants:</b>
  *
@@ -92,6 +92,11 @@ final class TransactionAssembler {
         BsonTimestamp endTime;
 
         long nonce;
+
+        /** The number of leading {@link #events} that precede every selected write of a transaction, so nothing can change them. */
+        long settledEventCount;
+
+        boolean hasTransactionWrite;
 
         /** The interval in which the last event of one of this interval's transactions has arrived. */
         long lastEventIndex;
@@ -216,6 +221,8 @@ final class TransactionAssembler {
         Bytes checked = event.documentKey() == null ? event.raw() : checkOrder(event, owner);
         // An omitted interval needs no events. Whether the last interval is omitted is known before its first event.
         if (owner.index >= firstDeliveredIndex) {
+            owner.hasTransactionWrite |= event.transactionId() != ShardEvent.NO_TRANSACTION;
+            owner.settledEventCount += owner.hasTransactionWrite ? 0 : 1;
             owner.events.addEvent(owner.endTime == null ? checked : ShardEvent.addPositionTime(checked, owner.endTime));
         }
     }
@@ -304,15 +311,18 @@ final class TransactionAssembler {
     }
 
     private @Nullable Bytes takeEvent() {
-        while (firstDeliveredIndex != Long.MAX_VALUE
-                && intervals.getFirst().openTransactionIds.isEmpty()) {
+        while (firstDeliveredIndex != Long.MAX_VALUE) {
             Interval first = intervals.getFirst();
-            Bytes event = first.end == null ? first.events.pollEvent() : takeFromEndedInterval(first);
+            if (first.settledEventCount > 0) {
+                first.settledEventCount--;
+                return first.events.pollEvent();
+            }
+            if (first.end == null || !first.openTransactionIds.isEmpty()) {
+                break;
+            }
+            Bytes event = takeFromEndedInterval(first);
             if (event != null) {
                 return event;
-            }
-            if (first.end == null) {
-                break;
             }
         }
         Bytes event = finalEvent;

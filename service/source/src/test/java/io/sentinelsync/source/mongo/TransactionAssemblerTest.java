@@ -222,6 +222,45 @@ class TransactionAssemblerTest {
                         .toList()));
     }
 
+    /** No bump ends the interval of an outage, and holding its whole backlog could exceed the disk. */
+    @Test
+    void holdsNoWriteBehindTransactionOfOtherCollections() {
+        TransactionAssembler assembler = createAssembler();
+        Bytes unselected = ShardEvent.parse(encodeTransactionWrite(1)).replaceOperation(ShardEvent.UNSELECTED);
+        Bytes write = RawBson.encodeDocument(createWrite("update", 2, ""));
+        Bytes heldWrite = RawBson.encodeDocument(createWrite("update", 1, ""));
+
+        assembler.addEvents(List.of(unselected, write, encodeTransactionWrite(2), heldWrite, encodeBump(1, null)));
+
+        assertThat(assembler.takeEvents(Long.MAX_VALUE)).containsExactly(write);
+    }
+
+    @Test
+    void mergesMovesOfOneIntervalThatTogetherExceedLimitOfTransaction() {
+        assertThat(deliverMoves(5, 600)).isEqualTo("replace ".repeat(3000).trim());
+    }
+
+    @Test
+    void givesUpPositionWhenOneTransactionMovesTooManyDocuments() {
+        MongoSourceFixture.assertFailsWith(
+                SourceError.CHANGE_STREAM_INTERRUPTED, "1024 changes", () -> deliverMoves(1, 1025));
+    }
+
+    /** Each transaction logs all its inserts before its deletes, and moves other documents. */
+    private String deliverMoves(int transactionCount, int moveCount) {
+        TransactionAssembler assembler = createAssembler();
+        for (int number = 0; number < transactionCount; number++) {
+            BsonDocument transaction = BsonDocument.parse("{lsid: {id: 1}, txnNumber: %d}".formatted(number));
+            for (String operation : List.of("insert", "delete")) {
+                assembler.addEvents(IntStream.range(number * moveCount, (number + 1) * moveCount)
+                        .mapToObj(id -> RawBson.replaceFields(
+                                RawBson.encodeDocument(createWrite(operation, id, operation)), transaction))
+                        .toList());
+            }
+        }
+        return deliverWrites(assembler, "bump");
+    }
+
     private TransactionAssembler createAssembler() {
         return new TransactionAssembler(FIRST_TOKEN, new EventBuffer(directory, Long.MAX_VALUE), MAX_INDEX_BYTES);
     }
