@@ -219,6 +219,12 @@ public final class MongoServer implements AutoCloseable {
         restartProcess();
     }
 
+    /** Returns after a clean shutdown, so that the next start replays no oplog. */
+    public void stopProcess() {
+        process.destroy();
+        process.onExit().join();
+    }
+
     public void killProcess() {
         if (process != null) {
             process.destroyForcibly().onExit().join();
