@@ -2,7 +2,6 @@ package io.sentinelsync.source.mongo;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.CollectionFilter;
@@ -15,12 +14,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -118,20 +117,9 @@ final class Catalog {
         if (dialect != SourceDialect.SHARDED_MONGODB) {
             return;
         }
-        BsonDocument aggregate = BsonDocument.parse("""
-                {aggregate: 1, cursor: {}, pipeline: [
-                  {$currentOp: {allUsers: true}}, {$match: {desc: 'DropDatabaseCoordinator'}}, {$project: {ns: 1}}]}
-                """)
-                .append("maxTimeMS", new BsonInt64(session.getReadTimeout().toMillis()));
-        List<Bytes> drops;
-        try {
-            drops = CommandCursor.readAll(session, PinnedSession.ADMIN_DATABASE, aggregate);
-        } catch (SourceException e) {
-            throw SourcePrivileges.translateDenial(e);
-        }
-        var database = new BsonString(session.getDatabase());
-        if (drops.stream()
-                .anyMatch(drop -> database.equals(RawBson.wrapDocument(drop).get("ns")))) {
+        BsonDocument query = new BsonDocument("desc", new BsonString("DropDatabaseCoordinator"))
+                .append("ns", new BsonString(session.getDatabase()));
+        if (!CurrentOperations.listOperations(session, query, "{ns: 1}").isEmpty()) {
             throw new SourceException(
                     SourceError.SOURCE_UNAVAILABLE,
                     "The source is running dropDatabase on database=%s. Clients keep their last checkpoint."
@@ -220,6 +208,18 @@ final class Catalog {
 
     boolean lacksPostImages(Entry entry) {
         return dialect.isMongoDb() && entry.hasChangeEvents() && !entry.hasPostImages();
+    }
+
+    /** Returns the open transactions of a sharded source. MongoDB does not report which collections they have locked. */
+    Set<Long> listOpenTransactions() {
+        return CurrentOperations.listOperations(
+                        session,
+                        BsonDocument.parse("{'transaction.parameters.autocommit': false}"),
+                        "{lsid: 1, txnNumber: '$transaction.parameters.txnNumber'}")
+                .stream()
+                .map(operation ->
+                        ShardEvent.parse(RawBson.encodeDocument(operation)).transactionId())
+                .collect(Collectors.toSet());
     }
 
     /** Runs collMod. The write concern is 1, because {@code maxTimeMillis} would also limit the wait for replication. */

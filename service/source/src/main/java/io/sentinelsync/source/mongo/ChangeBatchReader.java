@@ -50,6 +50,9 @@ final class ChangeBatchReader implements RawEventReader {
     /** The session of a monitored cursor. It leaves {@code session} free for other commands during a getMore. */
     private final @Nullable PinnedSession monitoredSession;
 
+    /** Null unless the source is sharded. */
+    private final @Nullable ShardSkipMonitor shardSkips;
+
     private @Nullable CommandCursor cursor;
     private @Nullable CompletableFuture<List<Bytes>> pendingBatch;
     private long resumeTokenHash;
@@ -76,6 +79,16 @@ final class ChangeBatchReader implements RawEventReader {
         ServerAddress server = requireNonNull(session.getServer());
         monitoredSession =
                 history.needsLongGetMore().get() ? clients.openBoundSession(server, MONITORED_READ_TIMEOUT) : null;
+        shardSkips = dialect == SourceDialect.SHARDED_MONGODB
+                ? new ShardSkipMonitor(
+                        () -> {
+                            PinnedSession probe = clients.openBoundSession(server, clients.getBaseTimeout());
+                            probe.setAggregatePreference(session.getAggregatePreference());
+                            return probe;
+                        },
+                        session,
+                        history.timeout().getAwaitTime().multipliedBy(2))
+                : null;
     }
 
     @Override
@@ -116,6 +129,9 @@ final class ChangeBatchReader implements RawEventReader {
                 : readMonitored(current, getMoreOptions);
         long nowNanos = System.nanoTime();
         batchSizer.recordBatch(batch, nowNanos - startNanos);
+        if (shardSkips != null) {
+            hasAdvanced |= shardSkips.checkSkip(hasAdvanced);
+        }
         return batch;
     }
 

@@ -22,9 +22,9 @@ final class ImportedCollections {
     private final DocumentKeyLookup lookup;
     private final CollectionFilter filter;
 
-    ImportedCollections(Supplier<PinnedSession> sessionFactory, DocumentKeyLookup lookup, CollectionFilter filter) {
+    ImportedCollections(Supplier<PinnedSession> sessionFactory, CollectionFilter filter) {
         this.sessionFactory = sessionFactory;
-        this.lookup = lookup;
+        lookup = new MongoDocumentKeyLookup(sessionFactory);
         this.filter = filter;
     }
 

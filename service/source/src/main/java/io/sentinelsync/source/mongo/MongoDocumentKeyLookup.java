@@ -26,6 +26,7 @@ final class MongoDocumentKeyLookup implements DocumentKeyLookup {
     /** Keeps a query below MongoDB's limit of 16 MiB. */
     private static final int MAX_QUERY_KEY_BYTES = 1 << 20;
 
+    private static final int MONGODB_8_WIRE_VERSION = 25;
     private static final String ID_FIELD = "_id";
 
     private final Supplier<PinnedSession> sessionFactory;
@@ -76,6 +77,11 @@ final class MongoDocumentKeyLookup implements DocumentKeyLookup {
                         CollectionScanner.createKeyFilter(queriedIds),
                         paths,
                         readConcern);
+                if (isMongoDb8(session)) {
+                    // With rising IDs, an ascending scan steps over every later insert. MongoDB 7 does so in both
+                    // directions.
+                    find.append("sort", new BsonDocument(ID_FIELD, new BsonInt32(-1)));
+                }
                 for (Bytes document : CommandCursor.readAll(session, database, find)) {
                     DocumentKey id = CollectionScanner.parseKey(document);
                     // Under a default collation, the filter also matches the IDs of another query.
@@ -91,6 +97,11 @@ final class MongoDocumentKeyLookup implements DocumentKeyLookup {
             throw e;
         }
         return Optional.of(storedKeys);
+    }
+
+    private static boolean isMongoDb8(PinnedSession session) {
+        return session.getCluster().getServerDescriptions().stream()
+                .anyMatch(server -> server.getMaxWireVersion() >= MONGODB_8_WIRE_VERSION);
     }
 
     /** Omits the IDs that no query can name. */

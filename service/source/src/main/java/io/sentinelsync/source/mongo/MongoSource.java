@@ -62,6 +62,7 @@ public final class MongoSource implements Source {
     private final ScanIndexes scanIndexes = new ScanIndexes();
     private final TimeoutLevel scanTimeout;
     private final TimeoutLevel catalogTimeout;
+    private final TimeoutLevel lookupTimeout;
 
     private final TimeoutLevel sentinelTimeout;
     private final ExecutorService cursorExecutor =
@@ -89,6 +90,7 @@ public final class MongoSource implements Source {
         sentinel = new SentinelCollection(clients, shardRounds);
         scanTimeout = new TimeoutLevel(settings.operationTimeout(), 1);
         catalogTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
+        lookupTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
         checker = new CatalogChecker(clients, keyExecutor, cursorExecutor);
         sentinelTimeout = new TimeoutLevel(settings.operationTimeout(), 0);
     }
@@ -200,16 +202,7 @@ public final class MongoSource implements Source {
             }
             if (dialect == SourceDialect.SHARDED_MONGODB) {
                 history.splitPolicy().markSharded();
-                var lookup = new MongoDocumentKeyLookup(
-                        () -> clients.openBoundSession(requireNonNull(server), history.timeout()));
-                reader = new ShardedEventReader(
-                        reader,
-                        () -> readShardList(requireNonNull(server)),
-                        new DuplicateIdDetector(lookup),
-                        new ImportedCollections(
-                                () -> clients.openBoundSession(requireNonNull(server), scanTimeout), lookup, filter),
-                        clients.getHost(),
-                        history.timeout().getAwaitTime());
+                reader = createShardedReader(reader, session, filter, history);
             }
             cursor = new MongoChangeCursor(
                     reader,
@@ -234,6 +227,28 @@ public final class MongoSource implements Source {
         }
     }
 
+    private ShardedEventReader createShardedReader(
+            RawEventReader reader, PinnedSession session, CollectionFilter filter, CursorHistory history) {
+        ServerAddress router = requireNonNull(session.getServer());
+        var duplicates = new DuplicateIdDetector(
+                new MongoDocumentKeyLookup(() -> clients.openBoundSession(router, lookupTimeout)));
+        var lookups = new LookupQueue(
+                events -> {
+                    List<Bytes> marked = duplicates.markEvents(events);
+                    lookupTimeout.recordProgress(System.nanoTime());
+                    return marked;
+                },
+                cursorExecutor);
+        return new ShardedEventReader(
+                reader,
+                () -> readShardList(router),
+                lookups,
+                () -> clients.getHealth().isSilent(router, System.nanoTime()),
+                new ImportedCollections(() -> clients.openBoundSession(router, scanTimeout), filter),
+                clients.getHost(),
+                history.timeout().getAwaitTime());
+    }
+
     @Override
     public CollectionListing listCollections(CollectionFilter filter) {
         return runOnlyQuery(catalogTimeout, session -> readListing(session, filter));
@@ -245,7 +260,7 @@ public final class MongoSource implements Source {
     }
 
     private SourceShardList readShardList(ServerAddress router) {
-        try (PinnedSession session = clients.openBoundSession(router, clients.getBaseTimeout())) {
+        try (PinnedSession session = clients.openBoundSession(router, shardRounds.getTimeout())) {
             return SourceShardList.readShardList(session);
         }
     }

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,15 @@ final class PinnedSession implements AutoCloseable {
     @Nullable
     ServerAddress getServer() {
         return pin.getServer();
+    }
+
+    /** Returns the {@code lsid.id} of this session's commands. */
+    BsonValue getSessionId() {
+        return session.getServerSession().getIdentifier().getBinary("id");
+    }
+
+    ReadPreference getAggregatePreference() {
+        return aggregatePreference;
     }
 
     Duration getReadTimeout() {

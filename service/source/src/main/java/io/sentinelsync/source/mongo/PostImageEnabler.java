@@ -1,12 +1,16 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoExecutionTimeoutException;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,8 @@ final class PostImageEnabler {
 
     /** Through mongos, the command takes several majority writes, and the limit does not apply to the source shards' locks. */
     private static final int SHARDED_MAX_TIME_MILLIS = 500;
+
+    private static final Duration TRANSACTION_POLL_INTERVAL = Duration.ofMillis(50);
 
     /** The collections whose command timed out within the last second. Streams repeat a failed poll much sooner. */
     private final Cache<Catalog.Entry, Boolean> recentTimeouts =
@@ -54,8 +60,26 @@ final class PostImageEnabler {
         return catalog.getDialect() == SourceDialect.SHARDED_MONGODB ? SHARDED_MAX_TIME_MILLIS : MAX_TIME_MILLIS;
     }
 
+    /**
+     * Returns whether the transactions that are open now end within the time limit. A source shard would wait for them without one.
+     * Waiting for a moment without any transaction would never end on a busy source.
+     */
+    private static boolean waitForOpenTransactions(Catalog catalog) {
+        Stopwatch elapsed = Stopwatch.createStarted();
+        Set<Long> transactionIds = new HashSet<>(catalog.listOpenTransactions());
+        while (!transactionIds.isEmpty() && elapsed.elapsed().toMillis() < SHARDED_MAX_TIME_MILLIS) {
+            Uninterruptibles.sleepUninterruptibly(TRANSACTION_POLL_INTERVAL);
+            transactionIds.retainAll(catalog.listOpenTransactions());
+        }
+        return transactionIds.isEmpty();
+    }
+
     private boolean tryEnablePostImages(Catalog catalog, Catalog.Entry entry) {
         if (recentTimeouts.getIfPresent(entry) != null) {
+            return false;
+        }
+        if (catalog.getDialect() == SourceDialect.SHARDED_MONGODB && !waitForOpenTransactions(catalog)) {
+            recentTimeouts.put(entry, true);
             return false;
         }
         try {

@@ -9,6 +9,7 @@ import io.sentinelsync.source.Round;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -150,7 +151,10 @@ final class SentinelCollection {
             }
         }
 
-        try (PinnedSession session = clients.openWriteSession(server -> server.equals(lastServer), acceptsServer)) {
+        // On a sharded source, only an acknowledged bump gets the listing that releases its transactions.
+        Duration timeout = shardRound == null ? clients.getBaseTimeout() : shardRounds.getTimeout();
+        try (PinnedSession session =
+                clients.openWriteSession(server -> server.equals(lastServer), acceptsServer, timeout)) {
             BsonDocument written = modifySentinel(
                     session,
                     query,

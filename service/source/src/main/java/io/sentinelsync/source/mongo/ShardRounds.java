@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.mongodb.MongoCommandException;
 import com.mongodb.ServerAddress;
 import io.sentinelsync.core.Bytes;
@@ -50,19 +51,17 @@ final class ShardRounds {
     private static final int MAX_LISTED_TRANSACTION_COUNT = 4096;
 
     /** Mongos names a source shard without a primary only after its own server selection has timed out, which takes 15 s. */
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
     /** A participant alternates between the listings of operations and of idle sessions, but its coordinator stays until the end. */
-    private static final BsonDocument LISTING_COMMAND =
-            BsonDocument.parse("""
-            {aggregate: 1, cursor: {batchSize: %1$d}, pipeline: [
+    private static final BsonDocument LISTING_COMMAND = BsonDocument.parse("""
+            {aggregate: 1, cursor: {batchSize: 100000}, pipeline: [
               {$currentOp: {allUsers: true, idleSessions: true}},
               {$match: {$or: [{'twoPhaseCommitCoordinator.numParticipants': {$exists: true}},
                               {'transaction.timePreparedMicros': {$exists: true}}]}},
               {$project: {lsid: {$ifNull: ['$twoPhaseCommitCoordinator.lsid', '$lsid']},
-                          txnNumber: {$ifNull: ['$twoPhaseCommitCoordinator.txnNumber', '$transaction.parameters.txnNumber']}}},
-              {$limit: %1$d}]}
-            """.formatted(MAX_LISTED_TRANSACTION_COUNT + 1));
+                          txnNumber: {$ifNull: ['$twoPhaseCommitCoordinator.txnNumber', '$transaction.parameters.txnNumber']}}}]}
+            """);
 
     /** A successful round. */
     record ShardRound(long topologyHash, BsonDocument clusterTime, ServerAddress router) {}
@@ -77,6 +76,9 @@ final class ShardRounds {
     private final AtomicBoolean isProbing = new AtomicBoolean();
     private final RateLimitedLogger listingLogger = new RateLimitedLogger(ShardRounds.class);
 
+    /** The timeout of rounds and their bumps. Only a successful probe changes it, so an outage does not raise it. */
+    private volatile Duration roundTimeout;
+
     private volatile @Nullable WrittenBump lastBump;
     private volatile @Nullable TimedListing lastListing;
     private volatile @Nullable ServerAddress lastRouter;
@@ -86,6 +88,12 @@ final class ShardRounds {
     ShardRounds(SourceClients clients, Executor executor) {
         this.clients = clients;
         this.executor = executor;
+        roundTimeout = clients.getBaseTimeout();
+    }
+
+    /** Returns a timeout that allows for a majority write on the slowest source shard. */
+    Duration getTimeout() {
+        return roundTimeout;
     }
 
     CompletableFuture<ShardRound> startRound() {
@@ -95,15 +103,18 @@ final class ShardRounds {
     /** Runs a round for a bump, or after one. Blocks. */
     ShardRound runRound() {
         WrittenBump followed = lastBump;
+        Duration timeout = roundTimeout;
         ShardRound round = writeNoOps(
                 () -> {
-                    PinnedSession session = clients.openWriteSession(server -> server.equals(lastRouter));
+                    PinnedSession session =
+                            clients.openWriteSession(server -> server.equals(lastRouter), server -> true, timeout);
                     if (followed != null) {
                         session.advanceClusterTime(followed.clusterTime());
                     }
                     return session;
                 },
-                clients.getBaseTimeout());
+                timeout,
+                timeout);
         lastRouter = round.router();
         outage = null;
         if (followed != null && needsListing(followed) && isListing.compareAndSet(false, true)) {
@@ -143,21 +154,40 @@ final class ShardRounds {
     /** Starts a round that waits long enough for mongos to name an unavailable source shard, unless one is running. */
     void startProbe() {
         if (isProbing.compareAndSet(false, true)) {
-            Futures.onCompletion(QueryFutures.startQuery(executor, this::runProbe), (round, failure) -> {
-                outage = failure != null
-                                && ServiceException.from(failure) instanceof SourceException cause
-                                && ServiceException.hasCode(cause, SourceError.SOURCE_SHARD_UNAVAILABLE)
-                        ? cause
-                        : null;
-                isProbing.set(false);
-            });
+            // The first probe names a source shard without a majority quickly, and the next shows whether it is only
+            // slow.
+            Duration majorityTimeout = outage == null ? Comparators.min(roundTimeout, PROBE_TIMEOUT) : PROBE_TIMEOUT;
+            Futures.onCompletion(
+                    QueryFutures.startQuery(executor, () -> runProbe(majorityTimeout)), (round, failure) -> {
+                        outage = failure != null
+                                        && ServiceException.from(failure) instanceof SourceException cause
+                                        && ServiceException.hasCode(cause, SourceError.SOURCE_SHARD_UNAVAILABLE)
+                                ? cause
+                                : null;
+                        isProbing.set(false);
+                    });
         }
     }
 
     /** Runs a round that waits long enough for mongos to name an unavailable source shard. Blocks. */
     ShardRound runProbe() {
-        return writeNoOps(
-                () -> clients.openReadSession(new TimeoutLevel(PROBE_TIMEOUT, 0), server -> true), PROBE_TIMEOUT);
+        return runProbe(PROBE_TIMEOUT);
+    }
+
+    /** Sets the round timeout to at least three times the probe's duration. Each value needs a driver client, so there are few. */
+    private ShardRound runProbe(Duration majorityTimeout) {
+        long startNanos = System.nanoTime();
+        ShardRound round = writeNoOps(
+                () -> clients.openReadSession(new TimeoutLevel(PROBE_TIMEOUT, 0), server -> true),
+                PROBE_TIMEOUT,
+                majorityTimeout);
+        long durationNanos = System.nanoTime() - startNanos;
+        Duration timeout = clients.getBaseTimeout();
+        while (timeout.toNanos() < 3 * durationNanos && timeout.compareTo(PROBE_TIMEOUT) < 0) {
+            timeout = timeout.multipliedBy(4);
+        }
+        roundTimeout = timeout;
+        return round;
     }
 
     /** Returns the failure of the last probe, if it named a source shard or the config server and no round has succeeded since. */
@@ -172,7 +202,7 @@ final class ShardRounds {
                 || !last.listing().transactionIds().isEmpty();
     }
 
-    private ShardRound writeNoOps(Supplier<PinnedSession> sessions, Duration timeout) {
+    private ShardRound writeNoOps(Supplier<PinnedSession> sessions, Duration timeout, Duration majorityTimeout) {
         for (int attempt = 1; ; attempt++) {
             long startNanos = System.nanoTime();
             CompletableFuture<SourceShardList> pendingList = QueryFutures.startQuery(executor, () -> {
@@ -181,7 +211,17 @@ final class ShardRounds {
                 }
             });
             try (PinnedSession session = sessions.get()) {
-                BsonDocument reply = appendOplogNote(session, timeout);
+                BsonDocument reply;
+                try {
+                    reply = appendOplogNote(session, timeout, majorityTimeout);
+                } catch (SourceException e) {
+                    if (e.getKind() == SourceException.Kind.TRANSIENT
+                            && e.getCause() instanceof MongoCommandException) {
+                        // On MongoDB 8, the no-op needs the config server too. Only the list's failure names it.
+                        awaitShardList(pendingList);
+                    }
+                    throw e;
+                }
                 SourceShardList list = awaitShardList(pendingList);
                 Map<String, String> failures = list.findFailures(reply);
                 if (failures.isEmpty()) {
@@ -202,10 +242,10 @@ final class ShardRounds {
     }
 
     /** Also returns a failed reply, if it has the replies of the source shards. */
-    private BsonDocument appendOplogNote(PinnedSession session, Duration timeout) {
+    private BsonDocument appendOplogNote(PinnedSession session, Duration timeout, Duration majorityTimeout) {
         BsonDocument command = BsonDocument.parse(
                 "{appendOplogNote: 1, data: {sentinelSync: 1}, writeConcern: {w: 'majority', wtimeout: %d}, maxTimeMS: %d}"
-                        .formatted(clients.getBaseTimeout().toMillis() * 3 / 4, timeout.toMillis() * 9 / 10));
+                        .formatted(majorityTimeout.toMillis() * 3 / 4, timeout.toMillis() * 9 / 10));
         try {
             return session.runCommand(PinnedSession.ADMIN_DATABASE, command);
         } catch (SourceException e) {
@@ -241,23 +281,27 @@ final class ShardRounds {
 
     /** Uses the mongos of {@code round}, which has just reached the current primary of every source shard. */
     private TimedListing listCommits(WrittenBump followed, ShardRound round) {
-        BsonDocument command = LISTING_COMMAND
-                .clone()
-                .append("maxTimeMS", new BsonInt64(clients.getBaseTimeout().toMillis()));
-        try (PinnedSession session = clients.openBoundWriteSession(round.router())) {
-            List<Bytes> operations = CommandCursor.readAll(session, PinnedSession.ADMIN_DATABASE, command);
-            if (operations.size() > MAX_LISTED_TRANSACTION_COUNT) {
-                throw new SourceException(
-                        SourceError.SOURCE_UNAVAILABLE,
-                        "The source has over %d committing transactions.".formatted(MAX_LISTED_TRANSACTION_COUNT));
-            }
-            Set<Long> ids = operations.stream()
-                    .map(operation -> ShardEvent.parse(operation).transactionId())
-                    .collect(Collectors.toSet());
+        Duration timeout = roundTimeout;
+        BsonDocument command = LISTING_COMMAND.clone().append("maxTimeMS", new BsonInt64(timeout.toMillis()));
+        try (PinnedSession session = clients.openBoundWriteSession(round.router(), timeout)) {
+            Set<Long> ids = parseTransactionIds(CommandCursor.readAll(session, PinnedSession.ADMIN_DATABASE, command));
             return new TimedListing(new CommitListing(followed.nonce(), ids), session.getClusterTime());
         } catch (SourceException e) {
             throw SourcePrivileges.translateDenial(e);
         }
+    }
+
+    /** A transaction has one of {@code operations} for its coordinator and one for each prepared participant. */
+    static Set<Long> parseTransactionIds(List<Bytes> operations) {
+        Set<Long> ids = operations.stream()
+                .map(operation -> ShardEvent.parse(operation).transactionId())
+                .collect(Collectors.toSet());
+        if (ids.size() > MAX_LISTED_TRANSACTION_COUNT) {
+            throw new SourceException(
+                    SourceError.SOURCE_UNAVAILABLE,
+                    "The source has over %d committing transactions.".formatted(MAX_LISTED_TRANSACTION_COUNT));
+        }
+        return ids;
     }
 
     private static SourceException createOutageError(String servers) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class ShardedEventReader implements RawEventReader {
      */
     static final Duration AWAIT_TIME = Duration.ofMillis(5);
 
+    /** Exceeds the usual lookup, whose events a further getMore would delay. */
+    private static final Duration LOOKUP_WAIT = Duration.ofMillis(20);
+
     private static final long MAX_MEMORY_BYTES = 8 << 20;
     private static final long MAX_INDEX_BYTES = 64 << 20;
 
@@ -43,7 +47,8 @@ final class ShardedEventReader implements RawEventReader {
 
     private final RawEventReader reader;
     private final Supplier<SourceShardList> listReader;
-    private final DuplicateIdDetector duplicates;
+    private final LookupQueue lookups;
+    private final BooleanSupplier isRouterSilent;
     private final ImportedCollections imports;
     private final ShardedSourceHost host;
     private final long fetchNanos;
@@ -62,7 +67,7 @@ final class ShardedEventReader implements RawEventReader {
     private boolean hasAdvanced;
 
     /**
-     * Takes ownership of {@code reader}.
+     * Takes ownership of {@code reader} and {@code lookups}.
      *
      * @param listReader reads the current source shards
      * @param fetchTime how long {@link #readBatch} waits for an event
@@ -70,12 +75,14 @@ final class ShardedEventReader implements RawEventReader {
     ShardedEventReader(
             RawEventReader reader,
             Supplier<SourceShardList> listReader,
-            DuplicateIdDetector duplicates,
+            LookupQueue lookups,
+            BooleanSupplier isRouterSilent,
             ImportedCollections imports,
             ShardedSourceHost host,
             Duration fetchTime) {
         this.reader = reader;
-        this.duplicates = duplicates;
+        this.lookups = lookups;
+        this.isRouterSilent = isRouterSilent;
         this.imports = imports;
         this.listReader = listReader;
         this.host = host;
@@ -113,15 +120,18 @@ final class ShardedEventReader implements RawEventReader {
     public List<Bytes> readBatch(long targetBytes) {
         checkTopology();
         long startNanos = System.nanoTime();
-        List<Bytes> events = assembler.takeEvents(targetBytes);
-        hasAdvanced = !events.isEmpty();
-        while (events.isEmpty() && System.nanoTime() - startNanos < fetchNanos) {
-            if (assembler.addEvents(reader.readBatch(targetBytes)) && assembler.needsBump()) {
-                host.requestBump();
+        hasAdvanced = false;
+        List<Bytes> events;
+        do {
+            Duration lookupWait = LOOKUP_WAIT;
+            if (lookups.needsEvents()) {
+                lookupWait = lookups.isLookupRunning() ? Duration.ZERO : LOOKUP_WAIT;
+                lookups.addEvents(readEvents(targetBytes));
             }
-            hasAdvanced |= reader.hasAdvanced();
-            events = assembler.takeEvents(targetBytes);
-        }
+            events = lookups.takeEvents(targetBytes, lookupWait);
+        } while (events.isEmpty() && System.nanoTime() - startNanos < fetchNanos);
+        // The next cursor would repeat a slow lookup.
+        hasAdvanced |= !events.isEmpty() || (lookups.isLookupRunning() && !isRouterSilent.getAsBoolean());
         if (hasAdvanced) {
             advancedAtNanos = System.nanoTime();
         } else {
@@ -130,7 +140,7 @@ final class ShardedEventReader implements RawEventReader {
                     && findTopology().orElse(topologyAtOpen) != topologyAtOpen;
         }
         List<Bytes> delivered = new ArrayList<>(events.size());
-        duplicates.markEvents(events).forEach(event -> deliverEvent(event, delivered));
+        events.forEach(event -> deliverEvent(event, delivered));
         return delivered;
     }
 
@@ -146,9 +156,22 @@ final class ShardedEventReader implements RawEventReader {
 
     @Override
     public void close() {
-        try (buffer) {
+        try (buffer;
+                lookups) {
             reader.close();
         }
+    }
+
+    private List<Bytes> readEvents(long targetBytes) {
+        List<Bytes> events = assembler.takeEvents(targetBytes);
+        if (!events.isEmpty()) {
+            return events;
+        }
+        if (assembler.addEvents(reader.readBatch(targetBytes)) && assembler.needsBump()) {
+            host.requestBump();
+        }
+        hasAdvanced |= reader.hasAdvanced();
+        return assembler.takeEvents(targetBytes);
     }
 
     /** Fails once the caller can resume after a change, because the next cursor does not wait for a removed source shard. */

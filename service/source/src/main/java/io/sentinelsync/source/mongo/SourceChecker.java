@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.mongodb.ReadPreference;
 import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.source.Chunk;
@@ -42,11 +43,16 @@ final class SourceChecker {
             checkReadPreference();
             var catalog = new Catalog(session, dialect);
             runCheck("permissions", () -> {
+                // The listing needs the config server and a source shard, but its failure would name neither.
+                boolean isSharded = dialect == SourceDialect.SHARDED_MONGODB;
+                boolean canRunRound = !isSharded || checkSourceShards();
                 List<Catalog.Entry> entries = catalog.listEntries(filter);
                 checkCollections(catalog, entries, filter);
-                boolean isSharded = dialect == SourceDialect.SHARDED_MONGODB;
-                if (isSharded && !checkSourceShards()) {
+                if (!canRunRound) {
                     return;
+                }
+                if (isSharded) {
+                    checkShardReadPreference();
                 }
                 checkPermissions(entries, filter);
                 var retention = new RetentionChecker(
@@ -79,6 +85,11 @@ final class SourceChecker {
             addSuccess("topology", "The source is a MongoDB replica set.");
         } else if (dialect == SourceDialect.SHARDED_MONGODB) {
             addSuccess("topology", "The source is a sharded MongoDB.");
+            findings.add(new Finding(
+                    "commit-order",
+                    Severity.WARNING,
+                    "Mongos does not report coordinateCommitReturnImmediatelyAfterPersistingDecision. If it is true, an answer can lack an acknowledged transaction.",
+                    "on each member of each source shard, check with getParameter that it has its default, false."));
         } else if (clients.getShardCounter().countShards(session).isPresent()) {
             addSuccess("topology", "The source is a DocumentDB cluster with one shard.");
         } else {
@@ -113,6 +124,27 @@ final class SourceChecker {
             reader.runCommand(BsonDocument.parse("{ping: 1}"));
         } catch (SourceException e) {
             findings.add(e.toFinding("read-preference"));
+        }
+    }
+
+    /** A mongos accepts any read preference until a change stream needs such a member of each source shard. */
+    private void checkShardReadPreference() {
+        ReadPreference preference = clients.getShardReadPreference();
+        BsonDocument aggregate = ChangeStreamCommands.createAggregate(
+                SourceDialect.SHARDED_MONGODB,
+                session.getDatabase(),
+                CHECK_STREAM.getOnlyShard(),
+                CollectionFilter.NONE,
+                null);
+        try (PinnedSession reader =
+                clients.openReadSession(new TimeoutLevel(ShardRounds.PROBE_TIMEOUT, 0), server -> true)) {
+            reader.setAggregatePreference(preference);
+            new CommandCursor(reader, PinnedSession.ADMIN_DATABASE, aggregate).close();
+        } catch (SourceException e) {
+            findings.add(e.toFinding(
+                    "read-preference",
+                    "give each source shard a member that satisfies readPreference=%s, or change it in the source URI."
+                            .formatted(preference.toDocument().toJson())));
         }
     }
 

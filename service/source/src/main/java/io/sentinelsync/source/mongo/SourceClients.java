@@ -136,20 +136,29 @@ final class SourceClients implements AutoCloseable {
     }
 
     PinnedSession openWriteSession(Predicate<ServerAddress> preference) {
-        return openWriteSession(preference, server -> true);
+        return openWriteSession(preference, server -> true, getBaseTimeout());
     }
 
     /** Each command fails unsent if {@code acceptsServer} returns false once the driver has selected a server. */
     PinnedSession openWriteSession(
-            Predicate<ServerAddress> preference, Predicate<@Nullable ServerAddress> acceptsServer) {
+            Predicate<ServerAddress> preference, Predicate<@Nullable ServerAddress> acceptsServer, Duration timeout) {
         PinningServerSelector.Pin pin = selector.createPin(preference);
         pin.setConnectionCheck(() -> acceptsServer.test(pin.getServer()));
-        return openSession(requireResolved(writeClient), getBaseTimeout(), pin, null);
+        return openSession(getWriteClient(timeout), timeout, pin, null);
     }
 
     /** Opens a session on {@code server} that uses the sockets of the writes. */
     PinnedSession openBoundWriteSession(ServerAddress server) {
-        return openSession(requireResolved(writeClient), getBaseTimeout(), selector.createBoundPin(server), null);
+        return openBoundWriteSession(server, getBaseTimeout());
+    }
+
+    PinnedSession openBoundWriteSession(ServerAddress server, Duration timeout) {
+        return openSession(getWriteClient(timeout), timeout, selector.createBoundPin(server), null);
+    }
+
+    /** Only a sharded source has writes with a longer {@code timeout}, and any client may send them to any mongos. */
+    private MongoClient getWriteClient(Duration timeout) {
+        return timeout.equals(getBaseTimeout()) ? requireResolved(writeClient) : getReadClient(timeout);
     }
 
     WriteConnection describeWriteConnection(@Nullable ServerAddress server) {

@@ -16,10 +16,17 @@ import org.bson.BsonTimestamp;
 
 /** The source shards of a sharded MongoDB, as the documents of {@code config.shards}. */
 record SourceShardList(List<BsonDocument> shards) {
-    /** Includes every change that preceded the call. The read also makes the config server write a no-op. */
+    /**
+     * Includes every change that preceded the call. MongoDB guarantees linearizable read concern only for a filter that identifies one
+     * document, so the list is read after the time of such a read. That read makes the config server write a no-op, also without a match.
+     */
     static SourceShardList readShardList(PinnedSession session) {
-        BsonDocument find =
-                BsonDocument.parse("{find: 'shards', readConcern: {level: 'linearizable'}, batchSize: 100000}");
+        session.runCommand(
+                "config",
+                BsonDocument.parse(
+                        "{find: 'shards', filter: {_id: 'config'}, singleBatch: true, readConcern: {level: 'linearizable'}}"));
+        BsonDocument find = BsonDocument.parse("{find: 'shards', readConcern: {level: 'majority'}, batchSize: 100000}");
+        find.getDocument("readConcern").append("afterClusterTime", session.getOperationTime());
         return new SourceShardList(CommandCursor.readAll(session, "config", find).stream()
                 .<BsonDocument>map(RawBson::wrapDocument)
                 .toList());

@@ -16,6 +16,7 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.InsertManyOptions;
 import com.mongodb.client.model.RenameCollectionOptions;
 import io.sentinelsync.core.Bytes;
@@ -231,6 +232,29 @@ class ShardedSourceIT {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Mongos does not report the parameter; see journal/bugs/source/bug-early-commit-acknowledgement.md",
+            withExceptions = AssertionError.class)
+    void ordersBumpAfterTransactionThatIsAcknowledgedAtItsDecision() {
+        ResumeToken token = readTokenAtNewBump();
+        long nonce;
+        setCommitsDeferred(true);
+        try (ClientSession session = cluster.getApplication().startSession()) {
+            session.withTransaction(
+                    () -> orders.insertMany(session, List.of(parseOrder("{region: 0}"), parseOrder("{region: 1}"))));
+            nonce = bumpSentinel();
+        } finally {
+            setCommitsDeferred(false);
+        }
+
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
+            assertThat(fetchThroughNewBump(cursor).stream().takeWhile(event -> !isBumpFrom(nonce, event)))
+                    .filteredOn(DocumentChange.class::isInstance)
+                    .hasSize(2);
+        }
+    }
+
     /** That is the state of a deposed primary, to which a stale mongos still sends commands. */
     @Test
     void writesNoBumpWhileShardCommitsNoMajorityWriteAndNamesIt() {
@@ -255,6 +279,114 @@ class ShardedSourceIT {
             }
             await().atMost(MongoSourceFixture.TIMEOUT)
                     .until(() -> writer.findShardOutage().isEmpty());
+        }
+    }
+
+    /** The sentinel is on the delayed source shard too, and a cursor that opens at the present needs an acknowledged bump. */
+    @Test
+    void deliversBumpsWhileMajorityWritesOutlastOperationTimeout() {
+        String delayed = database + "delayed";
+        cluster.runAdminCommand("{enableSharding: '%s', primaryShard: 'shard1'}".formatted(delayed));
+        source.close();
+        source = MongoSource.connect(SourceSettings.createDefault(cluster.createServiceUser(delayed), delayed));
+        pollInSameThread()
+                .ignoreException(SourceException.class)
+                .untilAsserted(() -> source.replaceSentinel(null, MongoSourceFixture.createSentinel(1, 1)));
+        setSecondaryDelay(2);
+        try {
+            pollInSameThread()
+                    .atMost(Duration.ofMinutes(2))
+                    .ignoreException(SourceException.class)
+                    .untilAsserted(() -> openCursorAtSentinel().close());
+        } finally {
+            setSecondaryDelay(0);
+        }
+    }
+
+    @Test
+    void reportsAdvanceWhileShardSkipsWrites() {
+        ResumeToken token = readTokenAtNewBump();
+        MongoServer primary = cluster.getMembers("shard1").get(0);
+        primary.writeSlowBacklog(database + "backlog");
+        primary.setOplogScanSlow(true);
+        try (ChangeCursor cursor = source.openCursor(STREAM, FILTER, token)) {
+            var advanceCount = new AtomicInteger();
+            pollInSameThread()
+                    .until(() -> cursor.fetchBatch().isEmpty()
+                            && cursor.hasAdvanced()
+                            && advanceCount.incrementAndGet() == 20);
+        } finally {
+            primary.setOplogScanSlow(false);
+        }
+    }
+
+    /** MongoDB guarantees linearizable read concern only for a filter that identifies one document. */
+    @Test
+    void readsShardListAfterLinearizableReadOfOneDocument() {
+        MongoServer configServer = cluster.getMembers("config").get(0);
+        MongoDatabase config = configServer.getClient().getDatabase("config");
+        config.runCommand(BsonDocument.parse("{profile: 2}"));
+        try {
+            bumpSentinel();
+        } finally {
+            config.runCommand(BsonDocument.parse("{profile: 0}"));
+        }
+
+        assertThat(configServer
+                        .getCollection("config", "system.profile")
+                        .find(BsonDocument.parse("{ns: 'config.shards', 'command.readConcern.level': 'linearizable'}")))
+                .isNotEmpty()
+                .allMatch(read -> read.getDocument("command")
+                        .getDocument("filter", new BsonDocument())
+                        .containsKey("_id"));
+    }
+
+    @Test
+    void enablesNoPostImagesWhileEarlierTransactionIsOpen() {
+        cluster.shardCollection(database, "parts", "region");
+        MongoCollection<Document> parts =
+                cluster.getApplication().getDatabase(database).getCollection("parts");
+        CollectionFilter filter = CollectionFilter.of(List.of("parts"), List.of());
+        try (ClientSession session = cluster.getApplication().startSession()) {
+            session.startTransaction();
+            parts.insertOne(session, new Document("region", 1));
+
+            assertThat(source.listCollections(filter).postImageTimeout()).isNotNull();
+
+            // Behind a queued collMod, this write would wait until MongoDB aborts the transaction.
+            parts.insertOne(new Document("region", 1));
+            session.commitTransaction();
+        }
+        pollInSameThread().until(() -> source.listCollections(filter).postImageTimeout() == null);
+    }
+
+    @Test
+    void namesUnavailableConfigServer(@TempDir Path directory) throws IOException {
+        try (ShardedMongo failing = ShardedMongo.start(directory, 1, 1);
+                MongoSource checked = MongoSource.connect(
+                        new SourceSettings(failing.createServiceUser(database), database, Duration.ofSeconds(20)))) {
+            checked.checkSource(FILTER);
+
+            failing.getMembers("config").get(0).killProcess();
+
+            pollInSameThread()
+                    .atMost(Duration.ofMinutes(3))
+                    .untilAsserted(() -> assertThat(findErrors(checked))
+                            .anyMatch(error -> error.message().contains("majority write on the config server")));
+        }
+    }
+
+    @Test
+    void namesReadPreferenceThatShardCannotSatisfy() {
+        var settings = new SourceSettings(uri + "&readPreference=secondary", database, Duration.ofSeconds(20));
+        try (MongoSource checked = MongoSource.connect(settings)) {
+            pollInSameThread()
+                    .atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(findErrors(checked))
+                            .singleElement()
+                            .returns("read-preference", Finding::check)
+                            .asString()
+                            .contains("secondary"));
         }
     }
 
@@ -708,12 +840,12 @@ class ShardedSourceIT {
                 "doctor", "{role: 'readWrite', db: '%s'}, 'shardedSource', 'sentinelSyncDoctor'".formatted(database));
         try (MongoSource checked =
                 MongoSource.connect(new SourceSettings(doctorUri, database, Duration.ofSeconds(20)))) {
-            // Mongos does not report the size of an oplog, so that warning remains.
+            // Mongos reports neither the source shards' parameters nor their oplogs, so those warnings remain.
             pollInSameThread()
                     .untilAsserted(() -> assertThat(checked.checkSource(FILTER))
                             .filteredOn(finding -> finding.severity() != Finding.Severity.OK)
                             .map(Finding::check)
-                            .containsExactly("retention"));
+                            .containsExactly("commit-order", "retention"));
         }
     }
 
@@ -893,6 +1025,28 @@ class ShardedSourceIT {
         commit.join();
         events.addAll(fetchThroughNewBump(cursor));
         return events;
+    }
+
+    /** Makes coordinators acknowledge a transaction at its decision, and keeps the participants from committing it. */
+    private static void setCommitsDeferred(boolean isDeferred) {
+        for (String shard : List.of("shard0", "shard1")) {
+            MongoServer primary = cluster.getMembers(shard).get(0);
+            primary.runAdminCommand("{setParameter: 1, coordinateCommitReturnImmediatelyAfterPersistingDecision: %b}"
+                    .formatted(isDeferred));
+            primary.runAdminCommand("{configureFailPoint: 'hangBeforeSendingCommit', mode: '%s'}"
+                    .formatted(isDeferred ? "alwaysOn" : "off"));
+        }
+    }
+
+    private static void setSecondaryDelay(int delaySeconds) {
+        MongoServer primary = cluster.getMembers("shard1").get(0);
+        BsonDocument config = primary.runAdminCommand("{replSetGetConfig: 1}").getDocument("config");
+        config.put("version", new BsonInt32(config.getNumber("version").intValue() + 1));
+        config.getArray("members")
+                .get(1)
+                .asDocument()
+                .putAll(parseOrder("{priority: %d, secondaryDelaySecs: %d}", delaySeconds == 0 ? 1 : 0, delaySeconds));
+        primary.getClient().getDatabase("admin").runCommand(new BsonDocument("replSetReconfig", config));
     }
 
     private static void setReplicationPaused(boolean isPaused) {
