@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
@@ -74,6 +75,7 @@ final class ShardRounds {
     private final Executor executor;
     private final AtomicBoolean isListing = new AtomicBoolean();
     private final AtomicBoolean isProbing = new AtomicBoolean();
+    private final AtomicLong lastProbeNanos = new AtomicLong(Long.MAX_VALUE);
     private final RateLimitedLogger listingLogger = new RateLimitedLogger(ShardRounds.class);
 
     /** The timeout of rounds and their bumps. Only a successful probe changes it, so an outage does not raise it. */
@@ -174,14 +176,17 @@ final class ShardRounds {
         return runProbe(PROBE_TIMEOUT);
     }
 
-    /** Sets the round timeout to at least three times the probe's duration. Each value needs a driver client, so there are few. */
+    /** Sets the round timeout to at least three times the shorter of the last two probes. Each value needs a driver client, so there are few. */
     private ShardRound runProbe(Duration majorityTimeout) {
         long startNanos = System.nanoTime();
         ShardRound round = writeNoOps(
                 () -> clients.openReadSession(new TimeoutLevel(PROBE_TIMEOUT, 0), server -> true),
                 PROBE_TIMEOUT,
                 majorityTimeout);
-        long durationNanos = System.nanoTime() - startNanos;
+        long probeNanos = System.nanoTime() - startNanos;
+        // One probe can be slow because it waited for a failover, and a long timeout would delay the recovery from the
+        // next.
+        long durationNanos = Math.min(probeNanos, lastProbeNanos.getAndSet(probeNanos));
         Duration timeout = clients.getBaseTimeout();
         while (timeout.toNanos() < 3 * durationNanos && timeout.compareTo(PROBE_TIMEOUT) < 0) {
             timeout = timeout.multipliedBy(4);
