@@ -28,6 +28,9 @@ public final class IndexKeys {
     /** Reserved: release 0.6 stores a counter here, which later releases ignore. */
     public static final Bytes REQUIRED_CHECK = Bytes.wrap(new byte[] {STATE, 13});
 
+    /** Needs feature level 7. */
+    public static final Bytes PAUSE_MARKER = Bytes.wrap(new byte[] {STATE, 14});
+
     public static final Bytes STAGING_STATE = Bytes.wrap(new byte[] {STATE, 20});
     public static final Bytes SWEEP_POSITIONS = Bytes.wrap(new byte[] {STATE, 21});
     private static final byte CHECKPOINT = 12;

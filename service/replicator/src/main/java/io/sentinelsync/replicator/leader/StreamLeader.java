@@ -315,6 +315,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
+    public boolean hasFeatureLevel7() {
+        return context.cluster().metadata().getView().isEnabled(FeatureLevel.LEVEL_7);
+    }
+
+    @Override
     public boolean hasFeatureLevel6() {
         return context.cluster().metadata().getView().isEnabled(FeatureLevel.LEVEL_6);
     }

@@ -79,6 +79,10 @@ public interface StreamEffects {
         return true;
     }
 
+    default boolean hasFeatureLevel7() {
+        return true;
+    }
+
     /** Reports, for measurements only, that the next entry will answer {@code request}. */
     void recordAnswer(ObservedRequest request);
 

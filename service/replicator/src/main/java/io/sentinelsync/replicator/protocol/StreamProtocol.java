@@ -59,6 +59,7 @@ public final class StreamProtocol {
     private final CheckpointRecorder recorder;
     private final CheckpointGate checkpoints;
     private final DataLossGate dataLossGate;
+    private final PauseMarker pauseMarker;
     private final EntryAppender entries;
     private final SnapshotScanner scanner;
     private final CatalogMonitor monitor;
@@ -121,6 +122,7 @@ public final class StreamProtocol {
         checkpoints = new CheckpointGate(
                 sequencer, recorder, settings.keepaliveInterval().toNanos(), nowNanos);
         dataLossGate = new DataLossGate(sequencer);
+        pauseMarker = new PauseMarker(sequencer, appliedIndex, effects);
         scanner = new SnapshotScanner(settings, shardId.getCount(), appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
         entries = new EntryAppender(
@@ -377,6 +379,17 @@ public final class StreamProtocol {
         suspension = reason;
     }
 
+    /** Reports that an operator has paused the stream, for which the caller must keep a suspension set. See {@link PauseMarker}. */
+    public void observePause(long nowNanos) {
+        checkState(suspension != null, "A paused stream needs a suspension.");
+        if (!isRetired() && !snapshots.isSuperseded()) {
+            cursor.closeCursor(nowNanos);
+            if (pauseMarker.setMarker()) {
+                entries.appendEntry(nowNanos);
+            }
+        }
+    }
+
     public void setLimits(ResourceLimits newLimits) {
         limits = newLimits;
     }
@@ -521,6 +534,9 @@ public final class StreamProtocol {
         sequencer.observeSentinel(sentinel);
         if (isOwnBarrier) {
             barriers.markObserved(nowNanos);
+            if (pauseMarker.observeOwnBarrier()) {
+                checkpoints.requireCheckpoint(nowNanos);
+            }
             if (firstBarrierCounter == 0) {
                 firstBarrierCounter = sentinel.getCheckpointCounter();
                 checkpoints.requireCheckpoint(nowNanos);
@@ -564,7 +580,7 @@ public final class StreamProtocol {
     }
 
     private boolean allowsCheckpoint(long nowNanos) {
-        return !areCheckpointsPaused && scanner.allowsCheckpoint(nowNanos);
+        return !areCheckpointsPaused && !pauseMarker.isSet() && scanner.allowsCheckpoint(nowNanos);
     }
 
     /** Returns whether the candidate that was just observed starts a check. A check's own barrier does not, because that check is still awaited. */

@@ -300,6 +300,9 @@ final class LeaderTerm implements AutoCloseable {
                 suspension = retentionStall;
             }
             protocol.setSuspension(suspension);
+            if (isPaused) {
+                protocol.observePause(nowNanos);
+            }
             isSuspended = suspension != null;
             if (protocol.hasObservedOwnBarrier()) {
                 hasObservedBarrier = true;

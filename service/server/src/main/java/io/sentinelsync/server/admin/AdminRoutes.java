@@ -1,5 +1,8 @@
 package io.sentinelsync.server.admin;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sentinelsync.replicator.ReplicatorError;
+import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Resources;
@@ -44,6 +47,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The routes of the admin port. docs/reference/admin-api.md is generated from the comment before each route. */
 public final class AdminRoutes {
+    private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(5);
+
 
     private final AdminRouter router;
 
@@ -202,9 +207,9 @@ public final class AdminRoutes {
         });
         // POST /admin/streams/:stream/pause (`stream pause`): Stops the stream. The spools keep its events meanwhile.
         // Returns `{message}`.
-        router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, request, true));
+        router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, replicator, request, true));
         // POST /admin/streams/:stream/resume (`stream resume`): Lets a paused stream continue. Returns `{message}`.
-        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(metadata, request, false));
+        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(metadata, replicator, request, false));
         // POST /admin/streams/:stream/expire-history: Drops the resume data. A client that is behind downloads its
         // changed buckets whole.
         router.addCommand(
@@ -213,7 +218,7 @@ public final class AdminRoutes {
                         storage.expireHistory(getStream(metadata, request).id()).join());
     }
 
-    private static Outcome setPaused(Metadata metadata, AdminRequest request, boolean shouldPause) {
+    private static Outcome setPaused(Metadata metadata, ReplicatorClient replicator, AdminRequest request, boolean shouldPause) {
         StreamRecord stream = getStream(metadata, request);
         var wasPaused = new AtomicBoolean();
         metadata.update((metadataView, changes) -> {
@@ -221,6 +226,11 @@ public final class AdminRoutes {
                     PausedStreams.setPaused(metadataView, changes, stream.id(), shouldPause);
                 })
                 .join();
+        if (shouldPause && !waitUntilPaused(replicator, stream)) {
+            return describeResult(
+                    stream,
+                    "Recorded the pause, but not every shard has confirmed it. Start no load until `status` shows STREAM_PAUSED.");
+        }
         if (wasPaused.get() == shouldPause) {
             return describeResult(
                     stream, "Nothing changed, because it was %s paused.".formatted(shouldPause ? "already" : "not"));
@@ -231,6 +241,19 @@ public final class AdminRoutes {
                         ? "Paused it until `stream resume %s`. `status` shows how long it can wait."
                                 .formatted(stream.id())
                         : "Resumed it.");
+    }
+
+    /** Returns whether every shard's leader has stopped, so that no write after the command's return is published before the resume. */
+    private static boolean waitUntilPaused(ReplicatorClient replicator, StreamRecord stream) {
+        long deadlineNanos = System.nanoTime() + PAUSE_TIMEOUT.toNanos();
+        while (!replicator.getStatuses(stream).join().statuses().stream()
+                .allMatch(status -> status.reasonCode().equals(ReplicatorError.STREAM_PAUSED.name()))) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
+        return true;
     }
 
     private static Outcome describeResult(StreamRecord stream, String result) {
