@@ -116,7 +116,11 @@ class RandomRoundTest {
                         request.run();
                     },
                     () -> renameOver(collection),
-                    () -> renameOverBeforeLaterRead(collection),
+                    () -> {
+                        simulation.truncateCollection(collection);
+                        source.putDocument(COLLECTIONS.get(1 - COLLECTIONS.indexOf(collection)), 0, 1, false);
+                        renameOverBeforeLaterRead(collection);
+                    },
                     () -> simulation.moveCollectionSilently(collection, null));
             loop.drawElement(steps).run();
         }

@@ -203,6 +203,8 @@ class RoundTest extends ScenarioTestBase {
         source.beforePoll = RoundTest::failRead;
         loop.scheduleTask(Duration.ofMillis(500), () -> source.beforePoll = () -> {});
         simulation.truncateCollection(PARTS);
+        // A write directly before the bump makes the stream log that bump's checkpoint.
+        runBeforeCheckedBump(() -> putDocuments(ORDERS, 0, 1));
         var readCount = new AtomicInteger();
         source.beforeCheck = () -> {
             if (readCount.incrementAndGet() == readNumber) {
