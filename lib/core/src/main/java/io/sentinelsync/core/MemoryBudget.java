@@ -59,6 +59,14 @@ public enum MemoryBudget {
         return Math.min(maxBytes, heapBytes / heapDivisor);
     }
 
+    /**
+     * Returns a budget for one stage's oversized items: 1/32 of the heap, which they take from the tenth that the buffers leave. A stage
+     * holds about two copies of an item.
+     */
+    public static ByteBudget createOversizedItemBudget() {
+        return new ByteBudget(getHeapBytes() / 32);
+    }
+
     /** Returns the heap for clients' bucket subscriptions: what the other buffers leave, and at most half. */
     public static long computeSubscriptionBytes(long heapBytes) {
         return Math.min(heapBytes / 2, (long) (MAX_HEAP_FRACTION * (double) heapBytes) - computeHeapUse(heapBytes));

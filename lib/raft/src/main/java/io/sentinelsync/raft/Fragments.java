@@ -19,12 +19,16 @@ final class Fragments {
 
     private Fragments() {}
 
+    /** Copies the fragments of a large entry, because a view in Ratis's cache would keep the whole entry on the heap. */
     static List<ByteString> splitEntry(Bytes entry) {
         List<ByteString> fragments = new ArrayList<>(1);
         int offset = 0;
         do {
             int length = Math.min(MAX_FRAGMENT_BYTES, entry.length() - offset);
-            fragments.add(UnsafeByteOperations.unsafeWrap(entry.array(), entry.offset() + offset, length));
+            fragments.add(
+                    length == entry.length()
+                            ? UnsafeByteOperations.unsafeWrap(entry.array(), entry.offset(), length)
+                            : ByteString.copyFrom(entry.array(), entry.offset() + offset, length));
             offset += length;
         } while (offset < entry.length());
         return fragments;
@@ -56,7 +60,7 @@ final class Fragments {
         return ByteStrings.toBytes(entry);
     }
 
-    private static int getFragmentCount(LogEntryProto record) {
+    static int getFragmentCount(LogEntryProto record) {
         return (int) record.getStateMachineLogEntry().getCallId() & 0xFF;
     }
 }

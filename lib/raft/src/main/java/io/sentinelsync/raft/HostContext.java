@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.rpc.Rpc;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -16,6 +17,7 @@ import java.util.function.LongUnaryOperator;
  * @param snapshotLimiter limits the bytes per second of all outgoing snapshots
  * @param segmentBytes the segment size of a log that is opened now
  * @param retainedEntryCount the most entries that one log keeps for absent members
+ * @param applyBudget the memory for joining and applying entries of several fragments
  * @param acceptsLeadership cleared when the node hands over its groups
  */
 record HostContext(
@@ -28,6 +30,7 @@ record HostContext(
         LongSupplier segmentBytes,
         LongSupplier retainedEntryCount,
         List<LongUnaryOperator> seenIndexSources,
+        ByteBudget applyBudget,
         AtomicBoolean acceptsLeadership) {
 
     long getSeenIndex(long groupId) {

@@ -112,6 +112,7 @@ final class LogMaintenance {
      * {@code retainedEntryCount} entries behind is given up. Blocks.
      */
     void purgeLog(RatisMember member, long retainedEntryCount) throws IOException {
+        CacheEviction.requestEviction(member.getDivision().getRaftLog());
         long releasedIndex = member.getAdapter().flushState();
         long retainedIndex =
                 Math.max(member.getReplicatedIndex(), member.getLastEntry().index() - retainedEntryCount);

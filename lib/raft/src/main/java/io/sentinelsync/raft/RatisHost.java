@@ -83,6 +83,7 @@ final class RatisHost implements RaftHost {
                 () -> RatisSettings.computeSegmentBytes(MemoryBudget.getHeapBytes(), logs.size()),
                 () -> RatisSettings.computeRetainedEntryCount(MemoryBudget.getHeapBytes(), logs.size()),
                 new CopyOnWriteArrayList<>(),
+                MemoryBudget.createOversizedItemBudget(),
                 new AtomicBoolean(true));
         registerHandlers(rpc::register);
     }

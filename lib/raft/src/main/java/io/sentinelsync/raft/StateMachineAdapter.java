@@ -3,6 +3,7 @@ package io.sentinelsync.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.core.ByteBudget.Reservation;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
@@ -156,8 +157,26 @@ final class StateMachineAdapter extends BaseStateMachine {
         return startSnapshot;
     }
 
+    /**
+     * After a restart, all logs of a node replay their large entries at the same time. An apply waits only for other applies of the node,
+     * which need nothing to finish, so it never depends on a leader or on another node.
+     */
     @Override
-    public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        int fragmentCount = Fragments.getFragmentCount(transaction.getLogEntry());
+        if (fragmentCount <= 1) {
+            return applyRecord(transaction);
+        }
+        try (Reservation reservation =
+                group.getHost().applyBudget().reserveBytes((long) fragmentCount * Fragments.MAX_FRAGMENT_BYTES)) {
+            reservation.getGrant().join();
+            return applyRecord(transaction);
+        } finally {
+            CacheEviction.requestEviction(member.getDivision().getRaftLog());
+        }
+    }
+
+    private synchronized CompletableFuture<Message> applyRecord(TransactionContext transaction) {
         if (detached) {
             // Ratis applies the remaining committed entries while it closes; LeaderOperations fails their callers.
             return completedFuture(Message.EMPTY);

@@ -462,6 +462,11 @@ public final class IngestService implements AutoCloseable {
         }
 
         @Override
+        public boolean hasFeatureLevel7() {
+            return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_7);
+        }
+
+        @Override
         public SpoolClient getSpoolClient() {
             return spoolClient;
         }

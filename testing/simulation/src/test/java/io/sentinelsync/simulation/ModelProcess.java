@@ -120,6 +120,11 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
     }
 
     @Override
+    public boolean hasFeatureLevel7() {
+        return simulation.hasFeatureLevel6;
+    }
+
+    @Override
     public SpoolClient getSpoolClient() {
         return simulation.getWorkerOfLeaders().spoolClient;
     }

@@ -268,6 +268,6 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
             events.remove(0);
         }
         long cursorId = simulation.defect == Defect.REOPEN_IS_NOT_REPORTED ? 1 : reply.cursorId();
-        return new ReadReply(outcome, events, reply.nextOffset(), cursorId, reply.hasBacklog());
+        return new ReadReply(outcome, events, reply.nextOffset(), cursorId, reply.hasBacklog(), reply.withheldBytes());
     }
 }

@@ -99,7 +99,7 @@ class ImageVerifyingCursor implements AsyncCursor {
             readCounter = 0;
             lastVerified = null;
         }
-        return new Batch(verified, batch.hasAdvanced());
+        return new Batch(verified, batch.hasAdvanced(), batch.withheldBytes());
     }
 
     private SentinelChange verifyEvent(SentinelChange event) {

@@ -38,6 +38,9 @@ public interface IngestEnvironment {
     /** Returns whether feature level 6 is enabled in this node's copy of the metadata. */
     boolean hasFeatureLevel6();
 
+    /** Like {@link #hasFeatureLevel6}, for level 7. */
+    boolean hasFeatureLevel7();
+
     /** The result completes on a thread that must not block. */
     <Q, R> CompletableFuture<R> callNode(NodeId node, RpcMethod<Q, R> method, Q request, Duration timeout);
 

@@ -67,17 +67,16 @@ final class SharedReadChannel {
     /** The caller can hold one cursor's lock, so a call that ends at once must not run the other cursors on this thread. */
     private void sendPoll(Poll poll) {
         var isSending = new AtomicBoolean(true);
-        Futures.onCompletion(
-                environment.callNode(spool, SharedReadMethods.POLL_READS, poll, SpoolMethods.TIMEOUT),
-                (results, failure) -> {
-                    Runnable delivery =
-                            () -> deliverResults(poll.channelId(), failure == null ? results : List.of(), failure);
-                    if (isSending.get()) {
-                        environment.scheduleTask(0, delivery);
-                    } else {
-                        delivery.run();
-                    }
-                });
+        var method =
+                environment.hasFeatureLevel7() ? SharedReadMethods.POLL_BOUNDED_READS : SharedReadMethods.POLL_READS;
+        Futures.onCompletion(environment.callNode(spool, method, poll, SpoolMethods.TIMEOUT), (results, failure) -> {
+            Runnable delivery = () -> deliverResults(poll.channelId(), failure == null ? results : List.of(), failure);
+            if (isSending.get()) {
+                environment.scheduleTask(0, delivery);
+            } else {
+                delivery.run();
+            }
+        });
         isSending.set(false);
     }
 

@@ -31,8 +31,10 @@ public final class SharedReadMethods {
             writeList(newReads, ReadRequest::writeTo, writer.writeLong(channelId));
         }
 
-        static Poll readFrom(BinaryReader reader) {
-            return new Poll(reader.readLong(), reader.readList(unused -> ReadRequest.readFrom(reader, true)));
+        static Poll readFrom(BinaryReader reader, boolean withholdsOversizedEvents) {
+            return new Poll(
+                    reader.readLong(),
+                    reader.readList(unused -> ReadRequest.readFrom(reader, true, withholdsOversizedEvents)));
         }
     }
 
@@ -66,11 +68,10 @@ public final class SharedReadMethods {
     /** With two, the spool can reply again while the successor of the first poll is in transit. */
     static final int POLL_COUNT = 2;
 
-    static final RpcMethod<Poll, List<ReadResult>> POLL_READS = new RpcMethod<>(
-            "ingest.pollReads",
-            TrafficClass.FEED,
-            new Codec<>(Poll::writeTo, Poll::readFrom),
-            new Codec<>(SharedReadMethods::writeResults, SharedReadMethods::readResults));
+    static final RpcMethod<Poll, List<ReadResult>> POLL_READS = createPollMethod(1);
+
+    /** Like {@link #POLL_READS}, but its reads withhold oversized events. Needs feature level 7. */
+    static final RpcMethod<Poll, List<ReadResult>> POLL_BOUNDED_READS = createPollMethod(2);
 
     /** Returns a head for each request, once the reader is ahead for any of them. */
     static final RpcMethod<List<HeadRequest>, List<ReaderHead>> AWAIT_HEADS = new RpcMethod<>(
@@ -83,6 +84,15 @@ public final class SharedReadMethods {
             "ingest.reportPositions", TrafficClass.CONTROL, Codec.ofJson(Positions.class), RpcMethod.ACKNOWLEDGEMENT);
 
     private SharedReadMethods() {}
+
+    private static RpcMethod<Poll, List<ReadResult>> createPollMethod(int version) {
+        return new RpcMethod<>(
+                "ingest.pollReads",
+                version,
+                TrafficClass.FEED,
+                new Codec<>(Poll::writeTo, reader -> Poll.readFrom(reader, version >= 2)),
+                new Codec<>(SharedReadMethods::writeResults, SharedReadMethods::readResults));
+    }
 
     /** Writes each event once, however many streams receive it, and the replies as indexes of those events. */
     @SuppressWarnings("IdentityHashMapUsage")

@@ -106,11 +106,9 @@ public final class SpoolClient {
             result = channels.computeIfAbsent(spool, unused -> new SharedReadChannel(spool, environment))
                     .addRead(request);
         } else {
-            RpcMethod<ReadRequest, ReadReply> method = request.shardId() != null
-                    ? SpoolMethods.READ_SHARD_BACKLOG
-                    : hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS;
+
             result = environment
-                    .callNode(spool, method, request, SpoolMethods.TIMEOUT)
+                    .callNode(spool, selectMethod(request, hasBacklog), request, SpoolMethods.TIMEOUT)
                     .handle((reply, failure) -> new ReadResult(request.id(), reply, false));
         }
         return result.thenApply(value -> {
@@ -119,6 +117,13 @@ public final class SpoolClient {
             }
             return value;
         });
+    }
+
+    private static RpcMethod<ReadRequest, ReadReply> selectMethod(ReadRequest request, boolean hasBacklog) {
+        if (request.shardId() == null) {
+            return hasBacklog ? SpoolMethods.READ_BACKLOG : SpoolMethods.READ_EVENTS;
+        }
+        return request.withholdsOversizedEvent() ? SpoolMethods.READ_BOUNDED_BACKLOG : SpoolMethods.READ_SHARD_BACKLOG;
     }
 
     void sendReads(NodeId spool) {

@@ -40,10 +40,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Sentinel events that have no stamp for the stream, and that follow no document, do not complete a fetch before {@link
  * SpoolMethods#MAX_WAIT}. They are delivered with the next event that does.
+ *
+ * <p>From feature level 7 on, a spool withholds an oversized event. The cursor stops reading, and reports the size in a batch. The next
+ * fetch reads that event with a single request, and completes with its result.
  */
 final class SpoolCursor implements AsyncCursor {
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
-    private static final int WINDOW_SIZE = 4;
+    static final int WINDOW_SIZE = 4;
     private static final int MAX_KNOWN_CURSORS = 16;
 
     /** What this cursor has read from one spool. */
@@ -76,6 +79,19 @@ final class SpoolCursor implements AsyncCursor {
     }
 
     private record PendingRead(ReadRequest request, CompletableFuture<ReadResult> result) {}
+
+    /** How far the cursor is with an oversized event. */
+    private enum OversizedRead {
+        NONE,
+        /** A spool has withheld it, and no batch has reported that yet. */
+        WITHHELD,
+        /** The caller is reserving memory for it. */
+        REPORTED,
+        /** The next read may return it. */
+        ADMITTED,
+        /** That read is the only one in flight to the preferred spool. */
+        SENT
+    }
 
     private enum Failure {
         UNREACHABLE,
@@ -127,6 +143,12 @@ final class SpoolCursor implements AsyncCursor {
     private boolean hasBacklog;
 
     @GuardedBy("this")
+    private OversizedRead oversizedRead = OversizedRead.NONE;
+
+    @GuardedBy("this")
+    private int withheldBytes;
+
+    @GuardedBy("this")
     private boolean isExhausted;
 
     @GuardedBy("this")
@@ -164,6 +186,13 @@ final class SpoolCursor implements AsyncCursor {
         var fetch = new CompletableFuture<Batch>();
         pendingFetch = fetch;
         targetBytes = newTargetBytes;
+        if (oversizedRead == OversizedRead.REPORTED) {
+            oversizedRead = OversizedRead.ADMITTED;
+            // The caller's wait for memory is no silence of the spool.
+            long nowNanos = environment.getNanos();
+            activeAtNanos += nowNanos - waitedUntilNanos;
+            waitedUntilNanos = nowNanos;
+        }
         isClosed |= shardId == null && environment.hasFeatureLevel6();
         advanceState(false);
         return fetch;
@@ -219,9 +248,12 @@ final class SpoolCursor implements AsyncCursor {
     /** Completes the fetch if there is a result for it, and sends the requests that are due. */
     @GuardedBy("this")
     private void advanceState(boolean allowsEmptyBatch) {
-        var batch = new Batch(bufferedEvents, activeAtNanos - waitedUntilNanos > 0);
-        boolean isDue =
-                hasDueEvents || isClosed || allowsEmptyBatch || (bufferedBytes > 0 && bufferedBytes >= targetBytes);
+        var batch = new Batch(bufferedEvents, activeAtNanos - waitedUntilNanos > 0, isClosed ? 0 : withheldBytes);
+        boolean isDue = hasDueEvents
+                || withheldBytes > 0
+                || isClosed
+                || allowsEmptyBatch
+                || (bufferedBytes > 0 && bufferedBytes >= targetBytes);
         CompletableFuture<Batch> fetch = isDue ? pendingFetch : null;
         if (fetch != null) {
             pendingFetch = null;
@@ -229,6 +261,10 @@ final class SpoolCursor implements AsyncCursor {
             bufferedEvents = new ArrayList<>();
             bufferedBytes = 0;
             hasDueEvents = false;
+            withheldBytes = 0;
+            if (oversizedRead != OversizedRead.SENT) {
+                oversizedRead = batch.withheldBytes() > 0 ? OversizedRead.REPORTED : OversizedRead.NONE;
+            }
         }
         client.setSpool(this, isClosed ? null : preferred.node);
         if (!isClosed) {
@@ -254,15 +290,25 @@ final class SpoolCursor implements AsyncCursor {
                 && bufferedBytes < targetBytes
                 && session.equals(preferred)
                 && isCurrent(session)
-                && session.reads.size() < WINDOW_SIZE) {
+                && session.reads.size() < WINDOW_SIZE
+                && (oversizedRead == OversizedRead.NONE || oversizedRead == OversizedRead.ADMITTED)) {
+            boolean isAdmitted = oversizedRead == OversizedRead.ADMITTED;
+            oversizedRead = isAdmitted ? OversizedRead.SENT : OversizedRead.NONE;
             long id = environment.createReadId();
             int maxBytes = Math.toIntExact(Math.max(1, targetBytes / WINDOW_SIZE));
             long previousId = session.reads.isEmpty()
                     ? 0
                     : session.reads.getLast().request().id();
-            var request =
-                    new ReadRequest(streamId, position.sentinel(), session.offset, maxBytes, id, previousId, shardId);
-            CompletableFuture<ReadResult> result = client.addRead(session.node, request, hasBacklog);
+            var request = new ReadRequest(
+                    streamId,
+                    position.sentinel(),
+                    session.offset,
+                    maxBytes,
+                    id,
+                    previousId,
+                    shardId,
+                    !isAdmitted && shardId != null && environment.hasFeatureLevel7());
+            CompletableFuture<ReadResult> result = client.addRead(session.node, request, hasBacklog || isAdmitted);
             session.reads.add(new PendingRead(request, result));
             result.thenRun(() -> handleReplies(session)).exceptionally(this::failAfterDefect);
         }
@@ -292,6 +338,12 @@ final class SpoolCursor implements AsyncCursor {
                 && environment.getNanos() - waitedUntilNanos < SpoolMethods.MAX_WAIT.toNanos();
         session.isBehind = reply != null && reply.outcome() == ReadOutcome.BEHIND;
         boolean isCurrent = isCurrent(session);
+        if (session.equals(preferred)) {
+            // The caller holds its reservation until the fetch completes.
+            hasDueEvents |= oversizedRead == OversizedRead.SENT;
+            withheldBytes = reply == null ? 0 : reply.withheldBytes();
+            oversizedRead = withheldBytes > 0 ? OversizedRead.WITHHELD : OversizedRead.NONE;
+        }
         if (reply != null && reply.nextOffset() != null) {
             mergeEvents(session, reply);
         } else if (isCurrent && session.isBehind) {
@@ -401,11 +453,15 @@ final class SpoolCursor implements AsyncCursor {
         }
     }
 
-    /** During a backlog every reader is ahead, so the cursor changes over only if it is silent. */
+    /**
+     * During a backlog every reader is ahead, so the cursor changes over only if it is silent. It never does during the read of an oversized
+     * event, which would then arrive after its reservation has ended.
+     */
     @GuardedBy("this")
     private boolean canChangeOver() {
         return !isClosed
                 && !preferred.reads.isEmpty()
+                && oversizedRead == OversizedRead.NONE
                 && (!hasBacklog || getSilenceNanos() >= BACKLOG_CHANGEOVER_NANOS);
     }
 

@@ -49,6 +49,8 @@ public final class SpoolMethods {
      * @param previousId if it is not 0, the spool ignores {@code sentinel} and {@code offset}, and continues where its reply to
      *     that read ends. The replies are thus those that the stream would get by sending each read after the previous reply
      * @param shardId the shard that reads, or null at feature level 5, where every stream has one
+     * @param withholdsOversizedEvent whether the reply ends before an oversized event, and names its size. The version of the RPC method
+     *     implies it, so {@link #writeTo} omits it
      */
     public record ReadRequest(
             StreamId streamId,
@@ -57,7 +59,8 @@ public final class SpoolMethods {
             int maxBytes,
             long id,
             long previousId,
-            @Nullable ShardId shardId) {
+            @Nullable ShardId shardId,
+            boolean withholdsOversizedEvent) {
         /** Creates a request of feature level 5. */
         public ReadRequest(
                 StreamId streamId,
@@ -66,11 +69,12 @@ public final class SpoolMethods {
                 int maxBytes,
                 long id,
                 long previousId) {
-            this(streamId, sentinel, offset, maxBytes, id, previousId, null);
+            this(streamId, sentinel, offset, maxBytes, id, previousId, null, false);
         }
 
         ReadRequest startAt(SentinelId newSentinel, @Nullable SegmentOffset newOffset) {
-            return new ReadRequest(streamId, newSentinel, newOffset, maxBytes, id, previousId, shardId);
+            return new ReadRequest(
+                    streamId, newSentinel, newOffset, maxBytes, id, previousId, shardId, withholdsOversizedEvent);
         }
 
         void writeTo(BinaryWriter writer) {
@@ -82,7 +86,7 @@ public final class SpoolMethods {
             }
         }
 
-        static ReadRequest readFrom(BinaryReader reader, boolean hasShardId) {
+        static ReadRequest readFrom(BinaryReader reader, boolean hasShardId, boolean withholdsOversizedEvent) {
             var streamId = new StreamId(reader.readLong());
             SentinelId sentinel = SentinelId.readFrom(reader);
             int maxBytes = reader.readVarInt();
@@ -95,7 +99,8 @@ public final class SpoolMethods {
                     maxBytes,
                     reader.readLong(),
                     reader.readLong(),
-                    hasShardId ? new ShardId(reader.readLong()) : null);
+                    hasShardId ? new ShardId(reader.readLong()) : null,
+                    withholdsOversizedEvent);
         }
     }
 
@@ -116,35 +121,53 @@ public final class SpoolMethods {
      *
      * @param cursorId identifies the cursor of the source that delivered them
      * @param hasBacklog whether further events are waiting, because a size limit or the end of an old segment ended the reply
+     * @param withheldBytes the size of the oversized event at {@code nextOffset}, or 0. It implies {@code hasBacklog}
      */
     public record ReadReply(
             ReadOutcome outcome,
             List<ChangeEvent> events,
             @Nullable SegmentOffset nextOffset,
             long cursorId,
-            boolean hasBacklog) {
+            boolean hasBacklog,
+            int withheldBytes) {
+        /** Replaces the boolean {@code hasBacklog} before {@code withheldBytes}, which only a request of feature level 7 receives. */
+        private static final int WITHHELD_MARKER = 2;
+
         /**
          * Returns whether the reads that follow this reply's are void. A large event ends the chain, so that a stream's memory
          * exceeds its limit by one such event, not by one for each read.
          */
         boolean endsChain(int maxBytes) {
-            return nextOffset == null || EventCodec.estimateSize(events) - maxBytes > LARGE_EVENT_BYTES;
+            return nextOffset == null
+                    || withheldBytes > 0
+                    || EventCodec.estimateSize(events) - maxBytes > LARGE_EVENT_BYTES;
         }
 
         void writeTo(BinaryWriter writer, BiConsumer<List<ChangeEvent>, BinaryWriter> eventEncoder) {
             eventEncoder.accept(events, writer.writeString(outcome.name()));
             writer.writeNullable(nextOffset, SegmentOffset::writeTo);
 
-            writer.writeLong(cursorId).writeBoolean(hasBacklog);
+            writer.writeLong(cursorId);
+            if (withheldBytes > 0) {
+                writer.writeByte(WITHHELD_MARKER).writeVarLong(withheldBytes);
+            } else {
+                writer.writeBoolean(hasBacklog);
+            }
         }
 
         static ReadReply readFrom(BinaryReader reader, Function<BinaryReader, List<ChangeEvent>> eventDecoder) {
+            ReadOutcome outcome = ReadOutcome.valueOf(reader.readString());
+            List<ChangeEvent> events = eventDecoder.apply(reader);
+            SegmentOffset nextOffset = reader.readNullable(SegmentOffset::readFrom);
+            long cursorId = reader.readLong();
+            int backlog = reader.readByte();
             return new ReadReply(
-                    ReadOutcome.valueOf(reader.readString()),
-                    eventDecoder.apply(reader),
-                    reader.readNullable(SegmentOffset::readFrom),
-                    reader.readLong(),
-                    reader.readBoolean());
+                    outcome,
+                    events,
+                    nextOffset,
+                    cursorId,
+                    backlog != 0,
+                    backlog == WITHHELD_MARKER ? reader.readVarInt() : 0);
         }
     }
 
@@ -246,7 +269,7 @@ public final class SpoolMethods {
 
     record BlockRequest(long segmentId, long offset) {}
 
-    private static final int LARGE_EVENT_BYTES = 256 << 10;
+    static final int LARGE_EVENT_BYTES = 256 << 10;
 
     /** How long a spool holds a request for which it has nothing. */
     static final Duration MAX_WAIT = Duration.ofMillis(250);
@@ -268,6 +291,10 @@ public final class SpoolMethods {
     /** Like {@link #READ_BACKLOG}, with the request's shard. Needs feature level 6. */
     static final RpcMethod<ReadRequest, ReadReply> READ_SHARD_BACKLOG =
             createReadMethod("ingest.readBacklog", 3, TrafficClass.BULK, EventCodec.COMPRESSED);
+
+    /** Like {@link #READ_SHARD_BACKLOG}, but withholds an oversized event, which that method then reads. Needs feature level 7. */
+    static final RpcMethod<ReadRequest, ReadReply> READ_BOUNDED_BACKLOG =
+            createReadMethod("ingest.readBacklog", 4, TrafficClass.BULK, EventCodec.COMPRESSED);
 
     static final RpcMethod<HeadRequest, Optional<SentinelId>> AWAIT_HEAD = new RpcMethod<>(
             "ingest.awaitHead",
@@ -333,7 +360,7 @@ public final class SpoolMethods {
                 name,
                 version,
                 trafficClass,
-                new Codec<>(ReadRequest::writeTo, reader -> ReadRequest.readFrom(reader, version >= 3)),
+                new Codec<>(ReadRequest::writeTo, reader -> ReadRequest.readFrom(reader, version >= 3, version >= 4)),
                 new Codec<>(
                         (reply, writer) -> reply.writeTo(writer, events.encoder()),
                         reader -> ReadReply.readFrom(reader, events.decoder())));

@@ -155,12 +155,16 @@ public final class SpoolNode implements AutoCloseable {
 
     /** Registers every method of {@link SpoolMethods} and {@link SharedReadMethods}. {@code node} returns the node's spool, or throws if there is none. */
     public static void registerHandlers(SpoolMethods.Registry registry, Supplier<SpoolNode> node) {
-        for (var method :
-                List.of(SpoolMethods.READ_EVENTS, SpoolMethods.READ_BACKLOG, SpoolMethods.READ_SHARD_BACKLOG)) {
+        for (var method : List.of(
+                SpoolMethods.READ_EVENTS,
+                SpoolMethods.READ_BACKLOG,
+                SpoolMethods.READ_SHARD_BACKLOG,
+                SpoolMethods.READ_BOUNDED_BACKLOG)) {
             registry.register(method, request -> node.get().server.readEvents(request));
         }
-        registry.register(
-                SharedReadMethods.POLL_READS, poll -> node.get().sharedServer.pollReads(poll));
+        for (var method : List.of(SharedReadMethods.POLL_READS, SharedReadMethods.POLL_BOUNDED_READS)) {
+            registry.register(method, poll -> node.get().sharedServer.pollReads(poll));
+        }
         registry.register(
                 SharedReadMethods.AWAIT_HEADS, requests -> node.get().server.awaitHeads(requests));
         registry.register(SpoolMethods.AWAIT_HEAD, request -> node.get().server.awaitHead(request));

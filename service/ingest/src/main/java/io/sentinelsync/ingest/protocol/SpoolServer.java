@@ -250,6 +250,7 @@ final class SpoolServer {
         if (offset != null && current != null && continuesFrom(current, counter)) {
             ReadReply reply = scanSegment(current, offset.eventIndex(), ReadOutcome.CONTINUED, request, filter);
             if (!offset.equals(reply.nextOffset())
+                    || reply.withheldBytes() > 0
                     || (current.isRecording() && current.isInMemory(offset.eventIndex()))) {
                 return reply;
             }
@@ -270,7 +271,8 @@ final class SpoolServer {
                 List.of(),
                 null,
                 0,
-                false);
+                false,
+                0);
     }
 
     /**
@@ -289,6 +291,7 @@ final class SpoolServer {
         long selectedBytes = 0;
         long scannedBytes = 0;
         boolean isFull = false;
+        int withheldBytes = 0;
         Iterator<ChangeEvent> events = Collections.emptyIterator();
         while (counter < endCounter && !isFull) {
             if (!events.hasNext()) {
@@ -300,7 +303,16 @@ final class SpoolServer {
             ChangeEvent event = events.next();
             counter += event instanceof SentinelChange ? 1 : 0;
             scannedBytes += EventCodec.estimateSize(event);
-            ChangeEvent filtered = filter.filterEvent(event, header.id(), eventIndex++, request.shardId());
+            ChangeEvent filtered = filter.filterEvent(event, header.id(), eventIndex, request.shardId());
+            if (request.withholdsOversizedEvent()
+                    && filtered instanceof ChangeEvent.DocumentChange
+                    && AsyncCursor.isOversized(
+                            EventCodec.estimateSize(filtered), (long) SpoolCursor.WINDOW_SIZE * request.maxBytes())) {
+                withheldBytes = EventCodec.estimateSize(filtered);
+                isFull = true;
+                break;
+            }
+            eventIndex++;
             if (filtered != null) {
                 selected.add(filtered);
                 selectedBytes += EventCodec.estimateSize(filtered);
@@ -311,7 +323,12 @@ final class SpoolServer {
         long recordingCounter = spool.getRecordingCounter();
         boolean hasBacklog = isFull || (counter < recordingCounter && recordingCounter != Long.MAX_VALUE);
         return new ReadReply(
-                outcome, selected, new SegmentOffset(header.id(), eventIndex), header.cursorId(), hasBacklog);
+                outcome,
+                selected,
+                new SegmentOffset(header.id(), eventIndex),
+                header.cursorId(),
+                hasBacklog,
+                withheldBytes);
     }
 
     private boolean hasCandidate(long counter, StreamFilter filter) {

@@ -56,9 +56,14 @@ record Block(long offset, int payloadLength, int payloadChecksum, long endEventI
 
     /** Copies the documents, because a view would keep its whole block on the heap, and a reply can span many blocks. */
     static List<ChangeEvent> decompressEvents(Bytes payload) {
-        int size = (int) Zstd.getFrameContentSize(payload.array(), payload.offset(), payload.length());
-        var reader = new BinaryReader(DirectBuffers.transformBytes(payload, size, Zstd::decompress));
+
+        var reader = new BinaryReader(
+                DirectBuffers.transformBytes(payload, readDecompressedSize(payload), Zstd::decompress));
         return EventCodec.readCopiedEvents(reader);
+    }
+
+    static int readDecompressedSize(Bytes payload) {
+        return (int) Zstd.getFrameContentSize(payload.array(), payload.offset(), payload.length());
     }
 
     long getEndOffset() {

@@ -27,13 +27,16 @@ public final class SegmentFile {
 
     /** A block with all of its bytes, and the verified payload among them. */
     private record Content(Block block, Bytes data, Bytes payload) {
-        EventRun decodeEvents() {
-            List<ChangeEvent> events = Block.decompressEvents(payload);
-            return new EventRun(events, block.endEventIndex() - events.size(), block.lastCounter());
+        List<ChangeEvent> decodeEvents() {
+            return Block.decompressEvents(payload);
         }
     }
 
+    /** A block whose summary has been read, and the one before it. */
+    private record Location(Block previous, Block block) {}
+
     private final SpoolDisk disk;
+    private final LargeBlockDecoder largeBlocks;
     private final long segmentId;
     private final AtomicLong unsyncedBytes = new AtomicLong();
     private final AtomicLong idlePurgeCount = new AtomicLong();
@@ -45,7 +48,8 @@ public final class SegmentFile {
     @GuardedBy("this")
     private boolean isDeleted;
 
-    SegmentFile(SpoolDisk disk, long segmentId) {
+    SegmentFile(SpoolDisk disk, LargeBlockDecoder largeBlocks, long segmentId) {
+        this.largeBlocks = largeBlocks;
         this.disk = disk;
         this.segmentId = segmentId;
     }
@@ -118,7 +122,24 @@ public final class SegmentFile {
 
     /** Reads the first block of events that satisfies {@code condition}, which must then hold for all later blocks. */
     Optional<EventRun> findEvents(Predicate<Block> condition) {
-        return findBlock(condition.and(block -> block.offset() > 0)).map(Content::decodeEvents);
+        return locateBlock(condition.and(block -> block.offset() > 0)).flatMap(location -> {
+            Block block = location.block();
+            return readEvents(location)
+                    .map(events -> new EventRun(events, block.endEventIndex() - events.size(), block.lastCounter()));
+        });
+    }
+
+    /** Only the payload tells whether a short block is a large one that compresses well. */
+    private Optional<List<ChangeEvent>> readEvents(Location location) {
+        Block block = location.block();
+        if (block.payloadLength() >= LargeBlockDecoder.MIN_BYTES) {
+            return largeBlocks.decodeBlock(
+                    segmentId, block, () -> readContent(location).map(Content::decodeEvents));
+        }
+        return readContent(location)
+                .flatMap(content -> Block.readDecompressedSize(content.payload()) >= LargeBlockDecoder.MIN_BYTES
+                        ? largeBlocks.decodeBlock(segmentId, block, () -> Optional.of(content.decodeEvents()))
+                        : Optional.of(content.decodeEvents()));
     }
 
     /** Makes the file durable, and returns the bytes that it has gained since the last call. */
@@ -143,6 +164,23 @@ public final class SegmentFile {
     }
 
     private Optional<Content> findBlock(Predicate<Block> condition) {
+        return locateBlock(condition).flatMap(this::readContent);
+    }
+
+    private Optional<Content> readContent(Location location) {
+        Block block = location.block();
+        try {
+            Bytes data = disk.readBytes(segmentId, block.offset(), block.getLength());
+            Bytes payload = block.extractPayload(data);
+            searchStart = location.previous();
+            return Optional.of(new Content(block, data, payload));
+        } catch (UncheckedIOException | ServiceException e) {
+            discardBlocksAfter(location.previous(), e);
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Location> locateBlock(Predicate<Block> condition) {
         if (!condition.test(lastBlock)) {
             return Optional.empty();
         }
@@ -155,10 +193,7 @@ public final class SegmentFile {
                 long offset = previous.getEndOffset();
                 Block block = Block.decodeSummary(offset, disk.readBytes(segmentId, offset, Block.SUMMARY_BYTES));
                 if (condition.test(block)) {
-                    Bytes data = disk.readBytes(segmentId, block.offset(), block.getLength());
-                    Bytes payload = block.extractPayload(data);
-                    searchStart = previous;
-                    return Optional.of(new Content(block, data, payload));
+                    return Optional.of(new Location(previous, block));
                 }
                 previous = block;
             }

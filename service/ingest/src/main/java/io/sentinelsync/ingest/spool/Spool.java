@@ -46,6 +46,7 @@ public final class Spool {
     public record SyncedBytes(long total, long recent) {}
 
     private final SpoolDisk disk;
+    private final LargeBlockDecoder largeBlocks = new LargeBlockDecoder();
     private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
     private final Queue<Segment> segmentsInMemory = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Head head;
@@ -57,7 +58,7 @@ public final class Spool {
         // If one file cannot be read, the other tasks can outlast this call, so they must delete nothing.
         List<Long> segmentIds = disk.listSegments();
         segmentIds.parallelStream().forEach(segmentId -> {
-            var file = new SegmentFile(disk, segmentId);
+            var file = new SegmentFile(disk, largeBlocks, segmentId);
             file.loadFile()
                     .filter(header -> header.id() == segmentId)
                     .ifPresent(header -> segments.put(segmentId, new Segment(header, file)));
@@ -153,7 +154,7 @@ public final class Spool {
     public boolean appendCopy(long segmentId, long offset, Bytes blocks) {
         if (offset == 0) {
             var header = SegmentHeader.decode(Block.decodeSummary(0, blocks).extractPayload(blocks));
-            segments.putIfAbsent(segmentId, new Segment(header, new SegmentFile(disk, segmentId)));
+            segments.putIfAbsent(segmentId, new Segment(header, new SegmentFile(disk, largeBlocks, segmentId)));
         }
         Segment segment = segments.get(segmentId);
         return segment != null && segment.getFile().appendBlocks(offset, blocks);
@@ -234,7 +235,7 @@ public final class Spool {
     }
 
     Segment createSegment(SegmentHeader header) {
-        var segment = new Segment(header, new SegmentFile(disk, header.id()));
+        var segment = new Segment(header, new SegmentFile(disk, largeBlocks, header.id()));
         segment.setRecording(true);
         segmentsInMemory.add(segment);
         segments.put(header.id(), segment);

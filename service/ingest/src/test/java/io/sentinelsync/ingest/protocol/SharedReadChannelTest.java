@@ -28,6 +28,7 @@ class SharedReadChannelTest {
             new NodeId("spool"),
             Reflection.newProxy(IngestEnvironment.class, (proxy, method, arguments) -> switch (method.getName()) {
                 case "getNanos" -> nowNanos;
+                case "hasFeatureLevel7" -> true;
                 case "createReadId" -> ++lastId;
                 case "callNode" -> recordCall((Poll) arguments[2]);
                 default -> throw new AssertionError(method);
@@ -64,8 +65,8 @@ class SharedReadChannelTest {
     }
 
     private CompletableFuture<ReadResult> sendRead() {
-        CompletableFuture<ReadResult> result = channel.addRead(
-                new ReadRequest(new StreamId(10), new SentinelId(1, 1, 1), null, 1, ++lastId, 0, new ShardId(10)));
+        CompletableFuture<ReadResult> result = channel.addRead(new ReadRequest(
+                new StreamId(10), new SentinelId(1, 1, 1), null, 1, ++lastId, 0, new ShardId(10), true));
         channel.sendPolls();
         return result;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Lists;
+import io.sentinelsync.core.ByteBudget.Reservation;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.ingest.protocol.AsyncCursor;
 import io.sentinelsync.ingest.protocol.AsyncCursor.Batch;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An event's size says nothing about the number of its document's buckets. The pool therefore skips slices while the
  * evaluated ones fill the stream's memory, and the append capacity is checked before each delivery.
+ *
+ * <p>An oversized event takes a reservation from the node's budget: before its fetch if the cursor has withheld it, and otherwise before
+ * its evaluation. The stream takes it only while it can append and has no earlier slice, so it needs nothing else to release it.
  */
 final class ChangeFetcher implements Runnable {
     private static final int SLICE_BYTES = 32 << 10;
@@ -45,8 +49,20 @@ final class ChangeFetcher implements Runnable {
     /** With at most this many slices left, the evaluation of the next batch starts. */
     private static final int OVERLAP_SLICE_COUNT = 8;
 
+    /** How often a wait for memory tells the protocol that the cursor is not silent. */
+    private static final long WAIT_REPORT_MILLIS = 100;
+
+    /** {@code unreservedBytes} is the size of a slice that needs a reservation, or 0. */
     private record Slice(
-            FutureTask<List<StreamEvent>> evaluation, IndexOverlay.Prefetch prefetch, long fetchedAtNanos) {}
+            FutureTask<List<StreamEvent>> evaluation,
+            IndexOverlay.Prefetch prefetch,
+            long fetchedAtNanos,
+            long unreservedBytes) {}
+
+    /** Work that needs reserved memory. */
+    private interface ReservedWork {
+        void run() throws InterruptedException, ExecutionException;
+    }
 
     private final long cursorId;
     private final @Nullable ResumePoint resumePoint;
@@ -59,6 +75,9 @@ final class ChangeFetcher implements Runnable {
     private final AtomicLong evaluatedBytes = new AtomicLong();
 
     private volatile boolean isStopped;
+
+    /** The size of the event that the cursor has withheld after its last batch, or 0. */
+    private int withheldBytes;
 
     ChangeFetcher(
             long cursorId,
@@ -87,19 +106,26 @@ final class ChangeFetcher implements Runnable {
             while (!isStopped) {
                 long startNanos = System.nanoTime();
                 Batch batch = (readAhead != null ? readAhead : cursor.fetchBatch(resources.getReplyBytes())).join();
-                List<ChangeEvent> events = batch.events();
-                if (events.isEmpty() && batch.hasAdvanced()) {
-                    leader.callProtocol((protocol, nowNanos) -> protocol.onCursorAdvanced(cursorId, nowNanos));
-                }
-                submitSlices(events);
-                readAhead = !isDirect || suggestsBacklog(events) ? cursor.fetchBatch(resources.getReplyBytes()) : null;
+                acceptBatch(batch, false);
+                boolean readsAhead = withheldBytes == 0
+                        && (slices.isEmpty() || slices.getLast().unreservedBytes() == 0)
+                        && (!isDirect || suggestsBacklog(batch.events()));
+                readAhead = readsAhead ? cursor.fetchBatch(resources.getReplyBytes()) : null;
                 while (!slices.isEmpty()
                         && !isStopped
                         && !(slices.size() <= OVERLAP_SLICE_COUNT && hasEvents(readAhead))) {
-                    deliverSlice();
+                    long byteCount = slices.getFirst().unreservedBytes();
+                    if (byteCount > 0) {
+                        runReserved(byteCount, this::deliverSlice);
+                    } else {
+                        deliverSlice();
+                    }
+                }
+                while (withheldBytes > 0 && !isStopped) {
+                    runReserved(withheldBytes, () -> deliverWithheldEvent(cursor));
                 }
                 leader.awaitAppendCapacity(this);
-                if (readAhead == null) {
+                if (readAhead == null && isDirect) {
                     NANOSECONDS.sleep(startNanos + SOURCE_FETCH_INTERVAL_NANOS - System.nanoTime());
                 }
             }
@@ -132,6 +158,48 @@ final class ChangeFetcher implements Runnable {
                 && !fetch.join().events().isEmpty();
     }
 
+    private void acceptBatch(Batch batch, boolean isReserved) {
+        if (batch.events().isEmpty() && batch.hasAdvanced()) {
+            reportActivity();
+        }
+        withheldBytes = batch.withheldBytes();
+        submitSlices(batch.events(), isReserved);
+    }
+
+    private void reportActivity() {
+        leader.callProtocol((protocol, nowNanos) -> protocol.onCursorAdvanced(cursorId, nowNanos));
+    }
+
+    private void deliverWithheldEvent(AsyncCursor cursor) throws InterruptedException, ExecutionException {
+        acceptBatch(cursor.fetchBatch(resources.getReplyBytes()).join(), true);
+        while (!slices.isEmpty() && !isStopped) {
+            deliverSlice();
+        }
+    }
+
+    /** Holds {@code byteCount} from before {@code work} until the stream's uncommitted entries fit in its own share again. */
+    private void runReserved(long byteCount, ReservedWork work) throws InterruptedException, ExecutionException {
+        while (!isStopped) {
+            leader.awaitAppendCapacity(this);
+            try (Reservation reservation = resources.getChangeBudget().reserveBytes(byteCount)) {
+                while (!isStopped
+                        && !reservation
+                                .getGrant()
+                                .copy()
+                                .completeOnTimeout(false, WAIT_REPORT_MILLIS, MILLISECONDS)
+                                .get()) {
+                    reportActivity();
+                }
+                // The stream can have been paused during the wait.
+                if (!isStopped && leader.hasAppendCapacity()) {
+                    work.run();
+                    leader.awaitExcessCommitted(this);
+                    return;
+                }
+            }
+        }
+    }
+
     private void deliverSlice() throws InterruptedException, ExecutionException {
         Slice slice = slices.getFirst();
         // This does nothing if the pool has started the task.
@@ -146,7 +214,7 @@ final class ChangeFetcher implements Runnable {
         slices.removeFirst().prefetch().close();
     }
 
-    private void submitSlices(List<ChangeEvent> events) {
+    private void submitSlices(List<ChangeEvent> events, boolean isReserved) {
         long fetchedAtNanos = System.nanoTime();
         int end = 0;
         while (end < events.size()) {
@@ -158,8 +226,9 @@ final class ChangeFetcher implements Runnable {
             List<ChangeEvent> part = events.subList(start, end);
             IndexOverlay.Prefetch prefetch = leader.openPrefetch();
             var evaluation = new FutureTask<>(() -> evaluateEvents(part, prefetch));
-            slices.add(new Slice(evaluation, prefetch, fetchedAtNanos));
-            if (slices.size() > 1) {
+            boolean isOversized = !isReserved && AsyncCursor.isOversized(size - SLICE_BYTES, resources.getReplyBytes());
+            slices.add(new Slice(evaluation, prefetch, fetchedAtNanos, isOversized ? size : 0));
+            if (slices.size() > 1 && !isOversized) {
                 resources.getEvaluationPool().execute(() -> {
                     if (evaluatedBytes.get() < resources.getStageBytes()) {
                         evaluation.run();

@@ -1,5 +1,6 @@
 package io.sentinelsync.replicator.leader;
 
+import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorSettings;
@@ -12,7 +13,8 @@ import java.util.concurrent.Executors;
 
 /**
  * The threads and the memory that the streams of a node share. Each stream gets its own share of the memory, so no
- * stream waits for another to release some.
+ * stream waits for another to release some, except for an item that exceeds that share. Those have one budget for changes and one for
+ * scans, because a scanned page waits for a barrier, which can follow an oversized change.
  */
 public final class NodeResources implements AutoCloseable {
     private static final long MAX_APPEND_BYTES = 32 << 20;
@@ -20,6 +22,8 @@ public final class NodeResources implements AutoCloseable {
 
     private final ReplicatorSettings settings;
     private final ExecutorService evaluationPool;
+    private final ByteBudget changeBudget;
+    private final ByteBudget scanBudget;
     private final ExecutorService blockingPool =
             Executors.newCachedThreadPool(DaemonThreads.createFactory("replicator-io-%d"));
     private final Set<ShardId> ledStreams = ConcurrentHashMap.newKeySet();
@@ -27,6 +31,8 @@ public final class NodeResources implements AutoCloseable {
 
     public NodeResources(ReplicatorSettings settings) {
         this.settings = settings;
+        changeBudget = new ByteBudget(settings.memoryBytes() / 3);
+        scanBudget = new ByteBudget(settings.memoryBytes() / 3);
         evaluationPool = Executors.newFixedThreadPool(
                 settings.threadCount(), DaemonThreads.createFactory("replicator-evaluation-%d"));
     }
@@ -38,6 +44,16 @@ public final class NodeResources implements AutoCloseable {
 
     Executor getEvaluationPool() {
         return evaluationPool;
+    }
+
+    /** Returns the budget for oversized events, from their fetch until their entries have committed. */
+    ByteBudget getChangeBudget() {
+        return changeBudget;
+    }
+
+    /** Returns the budget for oversized pages of scans, from their fetch until their entries have committed. */
+    ByteBudget getScanBudget() {
+        return scanBudget;
     }
 
     /** Registers a stream that this node leads and returns its current share. */

@@ -51,7 +51,7 @@ public abstract class ProtocolDriver implements StreamEffects {
     }
 
     @Override
-    public final void compareChunk(long scanId, ChunkComparison comparison) {
+    public void compareChunk(long scanId, ChunkComparison comparison) {
         reportOutcome(
                 getScans().compareChunk(comparison),
                 (page, nowNanos) -> getProtocol().onChunkCompared(scanId, page, nowNanos),

@@ -16,11 +16,13 @@ import io.sentinelsync.ingest.protocol.CursorRouter;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.raft.RaftError;
 import io.sentinelsync.raft.ReplicatedLog;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.log.AppliedState;
 import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StreamStateMachine;
+import io.sentinelsync.replicator.protocol.ChunkComparison;
 import io.sentinelsync.replicator.protocol.KeyProbe;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.replicator.protocol.RevisionLayout;
@@ -77,6 +79,9 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     @GuardedBy("this")
     private final ConfirmationTracer tracer;
 
+    @GuardedBy("this")
+    private final PageReservations pages;
+
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     @GuardedBy("this")
@@ -108,6 +113,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         this.stateMachine = stateMachine;
         this.executor = executor;
         router = source.createRouter();
+        pages = new PageReservations(context.resources().getScanBudget());
         roundResults = context.meters().counter("sentinelsync.replicator.round.results");
         scans = new ScanClient(source.getStreamRules().id(), shardId, context.scans());
         this.shardId = shardId;
@@ -171,6 +177,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         }
         try {
             call.applyTo(protocol, System.nanoTime());
+            pages.releaseFinished(protocol);
         } catch (RuntimeException | Error e) {
             stopLeader(e);
         }
@@ -197,6 +204,29 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
             fetcher = null;
             notifyAll();
         }
+    }
+
+    @Override
+    public synchronized void compareChunk(long scanId, ChunkComparison comparison) {
+        if (!protocol.isOversized(comparison)) {
+            super.compareChunk(scanId, comparison);
+            return;
+        }
+        reportOutcome(
+                pages.reservePage(scanId, comparison.getDigest().rowBytes()),
+                (unused, nowNanos) -> {
+                    if (protocol.areMergesPaused()) {
+                        // The page would stay in memory for the whole pause.
+                        protocol.onChunkFailed(
+                                scanId,
+                                new ServiceException(
+                                        ReplicatorError.SCAN_ROWS_EXPIRED, "The stream has paused its scans."),
+                                nowNanos);
+                    } else if (protocol.hasUnmergedPage(scanId)) {
+                        super.compareChunk(scanId, comparison);
+                    }
+                },
+                (failure, nowNanos) -> stopLeader(failure));
     }
 
     @Override
@@ -366,6 +396,17 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
         }
     }
 
+    synchronized boolean hasAppendCapacity() {
+        return protocol.hasAppendCapacity();
+    }
+
+    /** Waits until the uncommitted entries fit in the stream's share. Unlike {@link #awaitAppendCapacity}, it ignores a pause. */
+    synchronized void awaitExcessCommitted(ChangeFetcher caller) throws InterruptedException {
+        while (!caller.isStopped() && protocol.exceedsAppendLimit()) {
+            wait();
+        }
+    }
+
     private synchronized void handleTimer(long nowNanos) {
         protocol.setLimits(updateShare());
         protocol.onTimer(nowNanos);
@@ -422,6 +463,7 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
             return;
         }
         closeCursor();
+        pages.releaseAll();
         context.resources().releaseShare(shardId);
         if (failure == null) {
             termination.complete(null);

@@ -96,6 +96,11 @@ final class ChunkScheduler {
         return findScan(scanId) != null;
     }
 
+    boolean hasUnmergedPage(long scanId) {
+        ChunkScan scan = findScan(scanId);
+        return scan != null && (scan.getPhase() == Phase.COMPARING || scan.getPhase() == Phase.COMPARED);
+    }
+
     boolean canStartRead(long nowNanos) {
         return scans.size() < ranges.getChannels().size() && failures.isRetryDue(nowNanos);
     }

@@ -13,12 +13,17 @@ import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.stream.RowKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
  * The rows that one stream's rules yield for a chunk in one of its shards, in a few arrays, so that a worker that holds them costs the garbage
  * collector nothing. Documents are numbered in key order, and those without an index record are left out. Immutable.
+ *
+ * <p>For a document with large rows it keeps the source's document, which all shards and streams of a read share, and evaluates that
+ * again when a leader fetches the rows. Each of them would otherwise hold a copy until its leader has memory for it.
  */
 public final class EncodedChunk {
     /** The heap that a row or an index entry takes besides its content. */
@@ -27,10 +32,19 @@ public final class EncodedChunk {
     /** Rows in many buckets can be far larger than their documents, so a chunk ends early at this size. */
     private static final int MAX_ROW_BYTES = 32 << 20;
 
+    /** The size of a document's rows from which the chunk keeps the document instead. */
+    private static final int MIN_DEFERRED_BYTES = 1 << 20;
+
     /** The index record and the rows of one document. */
     record DecodedDocument(Bytes indexRecord, List<Row> rows) {}
 
-    private final DocumentEvaluator.RowCompression compression;
+    private final String collection;
+    private final DocumentEvaluator evaluator;
+    private final ShardId shardId;
+
+    /** The documents that have no bytes in {@link #rows}, by their numbers. */
+    private final Map<Integer, Chunk.ScannedDocument> deferredDocuments = new HashMap<>();
+
     private final Chunk source;
     private final Bytes entries;
     private final Bytes rows;
@@ -50,22 +64,25 @@ public final class EncodedChunk {
             }
             EvaluatedDocument document = evaluator.evaluateDocument(collection, scanned.key(), scanned.document());
             evaluated.add(document);
-            heapBytes += estimateHeapBytes(document.rows());
+            // Each shard with one of the document's buckets can get a copy.
+            heapBytes += estimateHeapBytes(document.rows(), shardIds.size());
         }
         return shardIds.stream()
-                .map(shardId -> new EncodedChunk(chunk, evaluated, shardId, evaluator.getCompression()))
+                .map(shardId -> new EncodedChunk(collection, chunk, evaluated, shardId, evaluator))
                 .toList();
     }
 
     /** All buckets of one row share its data instance. */
     @SuppressWarnings("ReferenceEquality")
-    private static long estimateHeapBytes(List<Row> documentRows) {
+    private static long estimateHeapBytes(List<Row> documentRows, int shardCount) {
         long byteCount = 0;
+        int copyCount = 0;
         Bytes previousData = null;
         for (Row row : documentRows) {
+            copyCount = row.data() == previousData ? copyCount + 1 : 1;
             byteCount += OBJECT_OVERHEAD_BYTES
                     + row.bucket().length()
-                    + (row.data() == previousData
+                    + (copyCount > shardCount
                             ? 0
                             : row.data().length() + row.rowKey().length());
             previousData = row.data();
@@ -75,10 +92,11 @@ public final class EncodedChunk {
 
     /** {@code evaluated} has the first documents of {@code chunk}. */
     private EncodedChunk(
+            String collection,
             Chunk chunk,
             List<EvaluatedDocument> evaluated,
             ShardId shardId,
-            DocumentEvaluator.RowCompression compression) {
+            DocumentEvaluator evaluator) {
         List<Chunk.ScannedDocument> documents = chunk.documents();
         var entryWriter = new BinaryWriter();
         var rowWriter = new BinaryWriter();
@@ -93,7 +111,14 @@ public final class EncodedChunk {
             Bytes record = document.indexRecord();
             if (record != null) {
                 entryWriter.writeBytes(document.indexKey()).writeLong(record.computeHash());
-                writeDocument(record, document.rows(), DocumentEvaluator.RowCompression.NONE, rowWriter);
+                long documentBytes = estimateHeapBytes(document.rows(), 1)
+                        - (long) OBJECT_OVERHEAD_BYTES * document.rows().size();
+                if (documentBytes >= MIN_DEFERRED_BYTES) {
+                    deferredDocuments.put(recordCount, documents.get(index));
+                    overheadBytes += documentBytes;
+                } else {
+                    writeDocument(record, document.rows(), DocumentEvaluator.RowCompression.NONE, rowWriter);
+                }
                 starts[++recordCount] = rowWriter.size();
                 overheadBytes += (long) OBJECT_OVERHEAD_BYTES
                         * Math.max(1, document.rows().size());
@@ -111,7 +136,9 @@ public final class EncodedChunk {
                 keys,
                 null,
                 chunk.collectionIdentity());
-        this.compression = compression;
+        this.collection = collection;
+        this.evaluator = evaluator;
+        this.shardId = shardId;
         entries = entryWriter.toBytes();
         rows = rowWriter.toBytes();
         offsets = starts;
@@ -142,7 +169,15 @@ public final class EncodedChunk {
         var writer = new BinaryWriter(selection.stream()
                 .map(number -> offsets[number + 1] - offsets[number])
                 .sum());
+        DocumentEvaluator.RowCompression compression = evaluator.getCompression();
         selection.stream().forEach(number -> {
+            Chunk.ScannedDocument deferred = deferredDocuments.get(number);
+            if (deferred != null) {
+                EvaluatedDocument document =
+                        evaluator.evaluateDocument(collection, deferred.key(), deferred.document());
+                writeDocument(Bytes.EMPTY, document.selectShard(shardId).rows(), compression, writer);
+                return;
+            }
             var reader = new BinaryReader(rows.slice(offsets[number], offsets[number + 1] - offsets[number]));
             List<Row> documentRows = readRows(reader);
             writeDocument(documentRows.isEmpty() ? reader.readBytes() : Bytes.EMPTY, documentRows, compression, writer);
@@ -151,7 +186,11 @@ public final class EncodedChunk {
     }
 
     public long getHeldBytes() {
-        return (long) rows.array().length + entries.array().length + (long) Integer.BYTES * offsets.length;
+        long byteCount = 0;
+        for (Chunk.ScannedDocument deferred : deferredDocuments.values()) {
+            byteCount += deferred.document().array().length;
+        }
+        return byteCount + rows.array().length + entries.array().length + (long) Integer.BYTES * offsets.length;
     }
 
     /** Returns rows whose keys and data are views of the reader's input. */

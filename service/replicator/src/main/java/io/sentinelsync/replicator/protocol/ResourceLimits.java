@@ -2,7 +2,7 @@ package io.sentinelsync.replicator.protocol;
 
 /**
  * One stream's share of its node. Each stage admits one item whatever its size, so any positive limit allows
- * progress.
+ * progress. The leader reserves an item that exceeds the limit from a budget of the whole node.
  *
  * @param appendBytes the size of uncommitted entries at which the stream stops fetching and merging
  * @param scanBytes the size of the rows that are being fetched or wait for their barrier. Digests take up to half as much again

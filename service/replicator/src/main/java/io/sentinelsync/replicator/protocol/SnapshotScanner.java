@@ -258,6 +258,10 @@ final class SnapshotScanner {
         chunks.startComparisons(limits);
     }
 
+    boolean hasUnmergedPage(long scanId) {
+        return chunks.hasUnmergedPage(scanId) || staged.getChunks().hasUnmergedPage(scanId);
+    }
+
     void completeComparison(long scanId, ChunkComparison.Page page) {
         (staged.getChunks().hasScan(scanId) ? staged.getChunks() : chunks).completeComparison(scanId, page);
     }

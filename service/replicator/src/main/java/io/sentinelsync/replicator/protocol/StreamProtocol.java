@@ -414,7 +414,27 @@ public final class StreamProtocol {
 
     /** Returns false while the caller must stop fetching events, because too much is uncommitted or changes are paused. */
     public boolean hasAppendCapacity() {
-        return !areChangesPaused && log.getUncommittedBytes() < limits.appendBytes();
+        return !areChangesPaused && !exceedsAppendLimit();
+    }
+
+    /** Returns whether the uncommitted entries fill the stream's share of the node's memory. */
+    public boolean exceedsAppendLimit() {
+        return log.getUncommittedBytes() >= limits.appendBytes();
+    }
+
+    /** Returns whether a page of {@code comparison} can exceed the stream's share of the node's memory. */
+    public boolean isOversized(ChunkComparison comparison) {
+        return comparison.getDigest().rowBytes() > limits.scanBytes();
+    }
+
+    /** Returns whether a page of the scan is being fetched or waits for its merge. */
+    public boolean hasUnmergedPage(long scanId) {
+        return scanner.hasUnmergedPage(scanId);
+    }
+
+    /** Returns whether the stream merges no page until further notice. */
+    public boolean areMergesPaused() {
+        return suspension != null || areScansPaused;
     }
 
     /** Returns the state after the last entry that has committed and whose events are recorded. */

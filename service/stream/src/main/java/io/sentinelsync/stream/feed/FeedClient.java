@@ -4,9 +4,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ByteBudget;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ShardId;
@@ -27,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +47,8 @@ public final class FeedClient implements Feeds, AutoCloseable {
 
     private final MemberLocator locator;
     private final Timer stageTimer;
+    private final BooleanSupplier hasFeatureLevel7;
+    private final ByteBudget batchBudget;
     private final TraceLog trace;
     private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
     private final HeadReader headReader;
@@ -58,9 +64,13 @@ public final class FeedClient implements Feeds, AutoCloseable {
             Function<ShardId, List<Address>> memberLookup,
             Predicate<Address> hasFailed,
             Predicate<ShardId> awaitsSecondVoter,
+            BooleanSupplier hasFeatureLevel7,
+            ByteBudget batchBudget,
             MeterRegistry meters,
             TraceLog trace) {
         this.trace = trace;
+        this.hasFeatureLevel7 = hasFeatureLevel7;
+        this.batchBudget = batchBudget;
         this.stageTimer = ConfirmationStage.FEED.registerTimer(meters);
         this.nodeId = nodeId;
         this.rpc = rpc;
@@ -92,6 +102,8 @@ public final class FeedClient implements Feeds, AutoCloseable {
                         .get(StreamPlacement.TABLE.getKey(shardId))
                         .filter(StreamPlacement::awaitsSecondVoter)
                         .isPresent(),
+                () -> cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_7),
+                MemoryBudget.createOversizedItemBudget(),
                 meters,
                 trace);
         raftHost.addSeenIndexSource(
@@ -120,6 +132,8 @@ public final class FeedClient implements Feeds, AutoCloseable {
                 rpc,
                 locator,
                 getSeenIndex(shardId),
+                hasFeatureLevel7,
+                batchBudget,
                 listener);
     }
 

@@ -60,7 +60,17 @@ final class FeedProtocol {
             2,
             TrafficClass.BULK,
             new Codec<>(PartitionRead::writeTo, PartitionRead::readFrom),
-            new Codec<>(PartitionBatch::writeTo, PartitionBatch::readFrom));
+            new Codec<>(PartitionBatch::writeTo, reader -> PartitionBatch.readFrom(reader, 0)));
+    /** Like {@link #READ_PARTITIONS}, but withholds an oversized batch, which that method then reads. Needs feature level 7. */
+    static final RpcMethod<PartitionRead, PartitionBatch> READ_BOUNDED_PARTITIONS = new RpcMethod<>(
+            "feed.readPartitions",
+            3,
+            TrafficClass.BULK,
+            READ_PARTITIONS.requestCodec(),
+            new Codec<>(
+                    (batch, writer) -> batch.writeTo(writer.writeVarLong(batch.withheldBytes())),
+                    reader -> PartitionBatch.readFrom(reader, reader.readVarInt())));
+
     static final RpcMethod<Push, Boolean> PUSH = new RpcMethod<>(
             "feed.push", 2, TrafficClass.FEED, new Codec<>(Push::writeTo, Push::readFrom), RpcMethod.ACKNOWLEDGEMENT);
 
@@ -143,14 +153,15 @@ final class FeedProtocol {
         }
     }
 
-    /** {@code merged} is null if no entry was committed while the read waited. */
-    record PartitionBatch(boolean hasMore, @Nullable FeedEntry merged) {
+    /** {@code merged} is null if no entry was committed while the read waited, or if it has {@code withheldBytes} and is withheld. */
+    record PartitionBatch(boolean hasMore, @Nullable FeedEntry merged, int withheldBytes) {
         void writeTo(BinaryWriter writer) {
             writer.writeBoolean(hasMore).writeNullable(merged, FeedEntry.CODEC.encoder());
         }
 
-        static PartitionBatch readFrom(BinaryReader reader) {
-            return new PartitionBatch(reader.readBoolean(), reader.readNullable(FeedEntry.CODEC.decoder()));
+        static PartitionBatch readFrom(BinaryReader reader, int withheldBytes) {
+            return new PartitionBatch(
+                    reader.readBoolean(), reader.readNullable(FeedEntry.CODEC.decoder()), withheldBytes);
         }
     }
 

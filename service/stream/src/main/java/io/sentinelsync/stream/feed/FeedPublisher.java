@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.raft.VoterHistory;
@@ -11,6 +12,7 @@ import io.sentinelsync.stream.CheckpointPage;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.OperationLists;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.FeedProtocol.CheckpointRead;
 import io.sentinelsync.stream.feed.FeedProtocol.FlushReport;
@@ -39,6 +41,9 @@ import java.util.function.LongSupplier;
  */
 public final class FeedPublisher implements AutoCloseable {
     private static final int MAX_READ_BYTES = 4 << 20;
+    /** A smaller batch is never withheld, because that would cost the ordinary entries of a snapshot a second read. */
+    private static final int MIN_WITHHELD_BYTES = 1 << 20;
+
     private static final long LONG_POLL_MILLIS = 300;
 
     private final NodeId nodeId;
@@ -66,13 +71,14 @@ public final class FeedPublisher implements AutoCloseable {
             Executor readExecutor,
             FailureCounter readFailures,
             LongSupplier cacheBytes,
+            ByteBudget cacheBudget,
             Consumer<FeedPublisher> onClose) {
         this.nodeId = nodeId;
         this.source = source;
         this.readExecutor = readExecutor;
         this.onClose = onClose;
         this.cacheBytes = cacheBytes;
-        this.recentEntries = new RecentEntries(cacheBytes);
+        this.recentEntries = new RecentEntries(cacheBytes, cacheBudget);
         this.head = source.getHead();
         this.fanOut = new BucketFanOut(this, pushSender, fanOutPool, readExecutor, readFailures);
     }
@@ -149,7 +155,8 @@ public final class FeedPublisher implements AutoCloseable {
         fanOut.signalTick();
     }
 
-    synchronized CompletableFuture<PartitionBatch> readPartitions(PartitionRead request) {
+    synchronized CompletableFuture<PartitionBatch> readPartitions(
+            PartitionRead request, boolean withholdsOversizedBatch) {
         CompletableFuture<Boolean> available =
                 request.after().index() < head.position().index()
                         ? CompletableFuture.completedFuture(true)
@@ -158,7 +165,8 @@ public final class FeedPublisher implements AutoCloseable {
                                         .completeOnTimeout(false, LONG_POLL_MILLIS, TimeUnit.MILLISECONDS),
                                 Function.identity());
         return available.thenApplyAsync(
-                unused -> mergeEntries(readEntries(request.after()), request.partitions()), readExecutor);
+                unused -> mergeEntries(readEntries(request.after()), request.partitions(), withholdsOversizedBatch),
+                readExecutor);
     }
 
     /** This member delivers nothing to a subscriber beyond its head, so that feed must not count as live. */
@@ -213,9 +221,9 @@ public final class FeedPublisher implements AutoCloseable {
         return source.readEntries(after, getReadBytes());
     }
 
-    private PartitionBatch mergeEntries(List<FeedEntry> entries, BitSet partitions) {
+    private PartitionBatch mergeEntries(List<FeedEntry> entries, BitSet partitions, boolean withholdsOversizedBatch) {
         if (entries.isEmpty()) {
-            return new PartitionBatch(false, null);
+            return new PartitionBatch(false, null, 0);
         }
         List<Operation> operations = new ArrayList<>();
         for (FeedEntry entry : entries) {
@@ -225,7 +233,11 @@ public final class FeedPublisher implements AutoCloseable {
                 }
             }
         }
+        int byteCount = withholdsOversizedBatch ? OperationLists.estimateSize(operations) : 0;
+        if (byteCount > Math.max(MIN_WITHHELD_BYTES, cacheBytes.getAsLong())) {
+            return new PartitionBatch(true, null, byteCount);
+        }
         StreamHead last = entries.get(entries.size() - 1).head();
-        return new PartitionBatch(hasEntriesAfter(last.position()), new FeedEntry(last, operations, List.of()));
+        return new PartitionBatch(hasEntriesAfter(last.position()), new FeedEntry(last, operations, List.of()), 0);
     }
 }

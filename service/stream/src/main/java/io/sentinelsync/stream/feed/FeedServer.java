@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.PeriodicTasks;
@@ -36,6 +37,7 @@ public final class FeedServer implements AutoCloseable {
     private final Rpc rpc;
 
     private final LongSupplier cacheBytesPerStream;
+    private final ByteBudget cacheBudget = MemoryBudget.createOversizedItemBudget();
     private final Map<ShardId, FeedPublisher> publishers = new ConcurrentHashMap<>();
 
     /** Each subscriber has at most one read in progress, which bounds the queue. */
@@ -83,7 +85,10 @@ public final class FeedServer implements AutoCloseable {
                 read -> getPublisher(read.shardId()).readCheckpoints(read));
         rpc.register(
                 FeedProtocol.READ_PARTITIONS,
-                read -> getPublisher(read.shardId()).readPartitions(read));
+                read -> getPublisher(read.shardId()).readPartitions(read, false));
+        rpc.register(
+                FeedProtocol.READ_BOUNDED_PARTITIONS,
+                read -> getPublisher(read.shardId()).readPartitions(read, true));
         rpc.register(FeedProtocol.REPORT_FLUSH, report -> {
             getPublisher(report.shardId()).recordFlush(report);
             return CompletableFuture.completedFuture(true);
@@ -127,6 +132,7 @@ public final class FeedServer implements AutoCloseable {
                 readExecutor,
                 readFailures,
                 cacheBytesPerStream,
+                cacheBudget,
                 closed -> publishers.remove(shardId, closed));
         publishers.put(shardId, publisher);
         return publisher;

@@ -5,12 +5,15 @@ import static io.sentinelsync.core.FailureTimeouts.scaleMillis;
 import io.netty.channel.EventLoop;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Backoff;
+import io.sentinelsync.core.ByteBudget;
+import io.sentinelsync.core.ByteBudget.Reservation;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcError;
+import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.feed.FeedProtocol.PartitionBatch;
@@ -26,9 +29,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. */
+/**
+ * Polls a member for a storage node. One read is in progress at a time, and overlaps the listener's previous batch. A batch that the member
+ * withholds as oversized has a reservation from the node's budget, from its second read until the listener has applied it.
+ */
 final class PartitionFeedClient implements PartitionFeed {
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Duration MEMBER_RESTART_TIMEOUT = Duration.ofSeconds(20);
@@ -49,6 +56,8 @@ final class PartitionFeedClient implements PartitionFeed {
 
     private final MemberLocator locator;
     private final AtomicLong seenIndex;
+    private final BooleanSupplier hasFeatureLevel7;
+    private final ByteBudget batchBudget;
     private final PartitionListener listener;
     private final EventLoop eventLoop;
     private final Future<?> selectionTimer;
@@ -72,7 +81,13 @@ final class PartitionFeedClient implements PartitionFeed {
     private volatile boolean isClosed;
 
     PartitionFeedClient(
-            PartitionRead start, Rpc rpc, MemberLocator locator, AtomicLong seenIndex, PartitionListener listener) {
+            PartitionRead start,
+            Rpc rpc,
+            MemberLocator locator,
+            AtomicLong seenIndex,
+            BooleanSupplier hasFeatureLevel7,
+            ByteBudget batchBudget,
+            PartitionListener listener) {
 
         this.shardId = start.shardId();
         this.partitions = (BitSet) start.partitions().clone();
@@ -81,6 +96,8 @@ final class PartitionFeedClient implements PartitionFeed {
 
         this.locator = locator;
         this.seenIndex = seenIndex;
+        this.hasFeatureLevel7 = hasFeatureLevel7;
+        this.batchBudget = batchBudget;
         this.listener = listener;
         this.selector = new PartitionMemberSelector(rpc.getAddress());
         this.eventLoop = rpc.getControlLoop();
@@ -196,18 +213,43 @@ final class PartitionFeedClient implements PartitionFeed {
     }
 
     private void readBatch(Address member) {
+        sendRead(
+                member,
+                hasFeatureLevel7.getAsBoolean() ? FeedProtocol.READ_BOUNDED_PARTITIONS : FeedProtocol.READ_PARTITIONS,
+                () -> {});
+    }
+
+    private void readWithheldBatch(Address member, int byteCount) {
+        Reservation reservation = batchBudget.reserveBytes(byteCount);
+        Futures.onSuccess(
+                reservation.getGrant(),
+                unused -> {
+                    if (isClosed) {
+                        reservation.close();
+                    } else {
+                        sendRead(member, FeedProtocol.READ_PARTITIONS, reservation::close);
+                    }
+                },
+                eventLoop);
+    }
+
+    /** Runs {@code onFinished} once the read has failed, or the listener has finished with its batch. */
+    private void sendRead(Address member, RpcMethod<PartitionRead, PartitionBatch> method, Runnable onFinished) {
         Futures.onCompletion(
-                rpc.call(
-                        member,
-                        FeedProtocol.READ_PARTITIONS,
-                        new PartitionRead(shardId, partitions, position),
-                        readTimeout),
+                rpc.call(member, method, new PartitionRead(shardId, partitions, position), readTimeout),
                 (batch, failure) -> {
                     if (failure != null) {
+                        onFinished.run();
                         handleReadFailure(member, failure);
                     } else {
                         previousBatch
-                                .thenRunAsync(() -> handleBatch(member, batch), eventLoop)
+                                .thenRunAsync(
+                                        () -> {
+                                            handleBatch(member, batch);
+                                            Futures.onCompletion(
+                                                    previousBatch, (unused, batchFailure) -> onFinished.run());
+                                        },
+                                        eventLoop)
                                 .exceptionally(this::failFeed);
                     }
                 },
@@ -216,6 +258,10 @@ final class PartitionFeedClient implements PartitionFeed {
 
     private void handleBatch(Address member, PartitionBatch batch) {
         if (isClosed) {
+            return;
+        }
+        if (batch.withheldBytes() > 0) {
+            readWithheldBatch(member, batch.withheldBytes());
             return;
         }
         FeedEntry merged = batch.merged();

@@ -1,5 +1,7 @@
 package io.sentinelsync.stream.feed;
 
+import io.sentinelsync.core.ByteBudget;
+import io.sentinelsync.core.ByteBudget.Reservation;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The decoded tail of a stream log, bounded in bytes and age, so that current subscribers never read the disk. */
 final class RecentEntries {
@@ -28,14 +31,27 @@ final class RecentEntries {
 
     private final Map<LogPosition, CachedEntry> entriesByPredecessor = new LinkedHashMap<>();
     private final LongSupplier maxBytes;
+    private final ByteBudget budget;
     private long totalBytes;
 
-    RecentEntries(LongSupplier maxBytes) {
+    /** That of the last entry, if it exceeds {@link #maxBytes}. Such an entry stays until the next eviction. */
+    private @Nullable Reservation reservation;
+
+    RecentEntries(LongSupplier maxBytes, ByteBudget budget) {
+        this.budget = budget;
         this.maxBytes = maxBytes;
     }
 
+    /** Omits an oversized entry for which the node has no memory now. Its subscribers then read it from the log. */
     void addEntry(LogPosition predecessor, CachedEntry cached) {
         evictEntries(cached.addedAtNanos());
+        if (cached.size() > maxBytes.getAsLong()) {
+            reservation = budget.reserveBytes(cached.size());
+            if (!reservation.getGrant().isDone()) {
+                releaseReservation();
+                return;
+            }
+        }
         entriesByPredecessor.put(predecessor, cached);
         totalBytes += cached.size();
     }
@@ -54,6 +70,7 @@ final class RecentEntries {
     }
 
     void evictEntries(long nowNanos) {
+        releaseReservation();
         Iterator<CachedEntry> iterator = entriesByPredecessor.values().iterator();
         while (iterator.hasNext()) {
             CachedEntry oldest = iterator.next();
@@ -65,7 +82,15 @@ final class RecentEntries {
         }
     }
 
+    private void releaseReservation() {
+        if (reservation != null) {
+            reservation.close();
+            reservation = null;
+        }
+    }
+
     void clear() {
+        releaseReservation();
         entriesByPredecessor.clear();
         totalBytes = 0;
     }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.core.Address;
+import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -51,6 +52,7 @@ class BucketFanOutTest {
             Runnable::run,
             new FailureCounter(new SimpleMeterRegistry(), "failures", "A read failed"),
             () -> 64 << 20,
+            new ByteBudget(64 << 20),
             closed -> {});
 
     @AfterEach
@@ -67,7 +69,7 @@ class BucketFanOutTest {
         publisher.handleTick();
         CompletableFuture<Boolean> opened = openSubscription(2, 2, List.of("x"));
         var batch = publisher.readPartitions(
-                new PartitionRead(STREAM, new BitSet(), createHead(0).position()));
+                new PartitionRead(STREAM, new BitSet(), createHead(0).position()), false);
 
         assertThat(batch.join().merged()).extracting(FeedEntry::head).isEqualTo(createHead(1));
         assertThat(opened).isNotDone();

@@ -10,6 +10,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Buckets;
+import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -48,12 +49,15 @@ class FeedTest {
     private final Rpc clientRpc = Rpc.start(RpcSettings.forLoopback(0));
     private volatile boolean awaitsSecondVoter;
     private final List<Address> failedAddresses = new CopyOnWriteArrayList<>();
+    private final ByteBudget batchBudget = new ByteBudget(1, Duration.ofDays(1));
     private final FeedClient client = new FeedClient(
             new NodeId("client"),
             clientRpc,
             id -> listAddresses(),
             failedAddresses::contains,
             id -> awaitsSecondVoter,
+            () -> true,
+            batchBudget,
             new SimpleMeterRegistry(),
             new TraceLog());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -140,6 +144,31 @@ class FeedTest {
         commitEntry(StreamState.STREAMING, "x");
 
         waitForEvents("x 1", "x 3");
+    }
+
+    @Test
+    void readsOversizedBatchOnlyWithReservationAndReleasesIt() {
+        Bytes row = Bytes.wrap(new byte[2 << 20]);
+        var entry = new FeedEntry(
+                new StreamHead(new LogPosition(1, 1), 1, 1, 1, StreamState.STREAMING),
+                List.of(new Operation("x", 1, Operation.Kind.PUT, 1, Bytes.EMPTY, row)),
+                List.of());
+        members.forEach(member -> member.appendEntry(entry));
+        try (var otherShard = batchBudget.reserveBytes(1)) {
+            subscribePartitionOf("x", LogPosition.START);
+            // A probe that would fit is granted at once, unless the feed is waiting before it.
+            await().atMost(TIMEOUT).until(() -> {
+                try (var probe = batchBudget.reserveBytes(0)) {
+                    return !probe.getGrant().isDone();
+                }
+            });
+            assertThat(otherShard.getGrant()).isDone();
+            assertThat(events).isEmpty();
+        }
+
+        waitForEvents("x 1");
+        assertThat(receivedEntries.get(0).operations().get(0).data().length()).isEqualTo(row.length());
+        assertThat(batchBudget.reserveBytes(1).getGrant()).succeedsWithin(TIMEOUT);
     }
 
     @Test
@@ -405,6 +434,8 @@ class FeedTest {
                 id -> List.of(member.rpc.getAddress()),
                 failedAddresses::contains,
                 id -> awaitsSecondVoter,
+                () -> true,
+                batchBudget,
                 new SimpleMeterRegistry(),
                 new TraceLog());
         BucketFeed feed = localClient.subscribeBuckets(STREAM, executor, new RecordingListener());
