@@ -13,7 +13,7 @@ public enum MemoryBudget {
     LOCATION_CACHE(32, 256L << 20, 1),
     /** Events that the spool's disk has not taken yet. The read-ahead of a split cursor on MongoDB adds 9/16. */
     SPOOL(17, 56L << 20, 25.0 / 16),
-    /** Recent entries for feeds. The batches that a storage node receives take as much again. */
+    /** Recent entries for feeds. The batches that a storage node receives and a gateway's windows take as much again. */
     FEEDS(16, Long.MAX_VALUE, 2),
     /** The open segments of all Raft logs. Ratis caches two closed segments for each open one. */
     RAFT_SEGMENTS(32, Long.MAX_VALUE, 3),

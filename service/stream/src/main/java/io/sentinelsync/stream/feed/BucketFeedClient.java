@@ -29,6 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's side of one bucket feed. It moves to another member after any failure. Confined to its executor. */
@@ -50,6 +51,7 @@ final class BucketFeedClient implements BucketFeed {
         long sequence;
         long consumedBytes;
         long reportedBytes;
+        long windowBytes;
         volatile long roundTripNanos;
         volatile long updatedAtNanos = System.nanoTime();
 
@@ -67,6 +69,7 @@ final class BucketFeedClient implements BucketFeed {
     private final MemberLocator locator;
     private final AtomicLong seenIndex;
     private final Map<Long, Consumer<Push>> receivers;
+    private final LongSupplier shareBytes;
     private final Executor executor;
     private final BucketListener listener;
     private final Timer stageTimer;
@@ -92,6 +95,7 @@ final class BucketFeedClient implements BucketFeed {
             MemberLocator locator,
             Map<Long, Consumer<Push>> receivers,
             AtomicLong seenIndex,
+            LongSupplier shareBytes,
             Executor executor,
             BucketListener listener,
             Timer stageTimer,
@@ -102,6 +106,7 @@ final class BucketFeedClient implements BucketFeed {
         this.locator = locator;
         this.seenIndex = seenIndex;
         this.receivers = receivers;
+        this.shareBytes = shareBytes;
         this.executor = executor;
         this.listener = listener;
         this.stageTimer = stageTimer;
@@ -220,7 +225,10 @@ final class BucketFeedClient implements BucketFeed {
             opened.receivedAtNanos = receivedAtNanos;
             executor.execute(() -> handlePush(opened, push, receivedAtNanos));
         });
-        callMember(opened, FeedProtocol.OPEN, new Open(filter.takeAll(opened.subscriptionId), rpc.getAddress(), head));
+        callMember(
+                opened,
+                FeedProtocol.OPEN,
+                new Open(filter.takeAll(opened.subscriptionId, renewWindow(opened)), rpc.getAddress(), head));
     }
 
     private void closeSession() {
@@ -237,8 +245,15 @@ final class BucketFeedClient implements BucketFeed {
             return;
         }
         current.updatedAtNanos = System.nanoTime();
-        current.reportedBytes = current.consumedBytes;
-        callMember(current, FeedProtocol.UPDATE, filter.takeChanges(current.subscriptionId, current.consumedBytes));
+
+        callMember(current, FeedProtocol.UPDATE, filter.takeChanges(current.subscriptionId, renewWindow(current)));
+    }
+
+    /** Returns the consumed bytes for the next message to the member. The window follows the number of stream shards. */
+    private long renewWindow(Session target) {
+        target.reportedBytes = target.consumedBytes;
+        target.windowBytes = FeedProtocol.computeWindowBytes(shareBytes.getAsLong());
+        return FeedProtocol.computeReportedBytes(target.consumedBytes, target.windowBytes);
     }
 
     private <Q> void callMember(Session target, RpcMethod<Q, Boolean> method, Q request) {
@@ -288,7 +303,7 @@ final class BucketFeedClient implements BucketFeed {
             // Clocks of different nodes are not comparable, so half of the last round trip estimates the transit time.
             stageTimer.record(sender.roundTripNanos / 2 + System.nanoTime() - receivedAtNanos, TimeUnit.NANOSECONDS);
         }
-        if (sender.consumedBytes - sender.reportedBytes > FeedProtocol.WINDOW_BYTES / 4) {
+        if (sender.consumedBytes - sender.reportedBytes > sender.windowBytes / 4) {
             sendUpdate();
         }
     }

@@ -76,14 +76,14 @@ final class BucketFilter {
     }
 
     /** Returns the whole filter, with which a new subscription starts. */
-    Update takeAll(long subscriptionId) {
+    Update takeAll(long subscriptionId, long consumedBytes) {
         changedBuckets.clear();
         changedUserKeys.clear();
         return new Update(
                 shardId,
                 subscriptionId,
                 ++version,
-                0,
+                consumedBytes,
                 List.copyOf(buckets),
                 List.of(),
                 List.copyOf(userKeys.elementSet()),

@@ -74,6 +74,7 @@ final class BucketSubscription {
         this.isResumed = request.after() != null;
         this.buckets = new HashSet<>(request.filter().added());
         this.filterVersion = request.filter().filterVersion();
+        this.consumedBytes = request.filter().consumedBytes();
         this.cursor = requireNonNullElse(request.after(), StreamHead.INITIAL);
         this.unpublishedOpId = cursor.lastOpId();
         this.userKeys = new HashSet<>(request.filter().addedUserKeys());

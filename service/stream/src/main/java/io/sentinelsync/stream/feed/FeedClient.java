@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Implements {@link Feeds} over RPC. */
@@ -49,6 +50,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
     private final Timer stageTimer;
     private final BooleanSupplier hasFeatureLevel7;
     private final ByteBudget batchBudget;
+    private final LongSupplier shareBytes;
     private final TraceLog trace;
     private final Map<Long, Consumer<FeedProtocol.Push>> receivers = new ConcurrentHashMap<>();
     private final HeadReader headReader;
@@ -66,11 +68,13 @@ public final class FeedClient implements Feeds, AutoCloseable {
             Predicate<ShardId> awaitsSecondVoter,
             BooleanSupplier hasFeatureLevel7,
             ByteBudget batchBudget,
+            LongSupplier shareBytes,
             MeterRegistry meters,
             TraceLog trace) {
         this.trace = trace;
         this.hasFeatureLevel7 = hasFeatureLevel7;
         this.batchBudget = batchBudget;
+        this.shareBytes = shareBytes;
         this.stageTimer = ConfirmationStage.FEED.registerTimer(meters);
         this.nodeId = nodeId;
         this.rpc = rpc;
@@ -104,6 +108,7 @@ public final class FeedClient implements Feeds, AutoCloseable {
                         .isPresent(),
                 () -> cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_7),
                 MemoryBudget.createOversizedItemBudget(),
+                () -> FeedServer.computeShareBytes(cluster),
                 meters,
                 trace);
         raftHost.addSeenIndexSource(
@@ -145,7 +150,16 @@ public final class FeedClient implements Feeds, AutoCloseable {
     @Override
     public BucketFeed subscribeBuckets(ShardId shardId, Executor executor, BucketListener listener) {
         return new BucketFeedClient(
-                shardId, rpc, locator, receivers, getSeenIndex(shardId), executor, listener, stageTimer, trace);
+                shardId,
+                rpc,
+                locator,
+                receivers,
+                getSeenIndex(shardId),
+                shareBytes,
+                executor,
+                listener,
+                stageTimer,
+                trace);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sentinelsync.stream.feed;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.primitives.Longs;
 import io.sentinelsync.core.Address;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
@@ -26,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class FeedProtocol {
     static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
-    /** The bytes of a bucket feed that can be sent but not yet consumed. */
+    /** How far the sent bytes of a bucket feed can exceed {@link Update#consumedBytes}. */
     static final int WINDOW_BYTES = 16 << 20;
+
+    /** A smaller window would limit a feed's rate by the round trip of its updates. */
+    private static final int MIN_WINDOW_BYTES = 256 << 10;
 
     private static final Codec<ShardId> STREAM_ID =
             new Codec<>((id, writer) -> writer.writeLong(id.value()), reader -> new ShardId(reader.readLong()));
@@ -75,6 +79,16 @@ final class FeedProtocol {
             "feed.push", 2, TrafficClass.FEED, new Codec<>(Push::writeTo, Push::readFrom), RpcMethod.ACKNOWLEDGEMENT);
 
     private FeedProtocol() {}
+
+    /** Returns a gateway's window for a stream shard with {@code shareBytes} of the feeds' memory. Storage's batches take the other half. */
+    static long computeWindowBytes(long shareBytes) {
+        return Longs.constrainToRange(shareBytes / 2, MIN_WINDOW_BYTES, WINDOW_BYTES);
+    }
+
+    /** Returns the {@link Update#consumedBytes} with which a member of any release keeps to {@code windowBytes}. It can be negative. */
+    static long computeReportedBytes(long consumedBytes, long windowBytes) {
+        return consumedBytes + windowBytes - WINDOW_BYTES;
+    }
 
     record MemberRole(boolean knowsLeader, boolean isLeader) {
         static final MemberRole ISOLATED = new MemberRole(false, false);

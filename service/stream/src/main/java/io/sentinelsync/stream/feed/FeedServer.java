@@ -103,18 +103,21 @@ public final class FeedServer implements AutoCloseable {
                 rpc.getControlLoop(), this::handleTimer, FeedProtocol.HEARTBEAT_INTERVAL.dividedBy(RELEASES_PER_TICK));
     }
 
-    /** Divides its budget by the number of stream shards in the cluster, all of which one storage node can read. */
+    /** Divides the feeds' memory by the number of stream shards in the cluster, all of which one storage node or gateway can read. */
+    static long computeShareBytes(ClusterClient cluster) {
+        return MemoryBudget.FEEDS.getBytes()
+                / Math.max(
+                        1,
+                        StreamRecord.listAllShards(cluster.metadata().getView()).size());
+    }
+
     public static FeedServer start(ClusterClient cluster, RaftHost raftHost, MeterRegistry meters) {
-        long cacheBytes = MemoryBudget.FEEDS.getBytes();
+
         return new FeedServer(
                 cluster.nodeId(),
                 cluster.rpc(),
                 shardId -> raftHost.getVoterHistory(shardId.value()),
-                () -> cacheBytes
-                        / Math.max(
-                                1,
-                                StreamRecord.listAllShards(cluster.metadata().getView())
-                                        .size()),
+                () -> computeShareBytes(cluster),
                 meters);
     }
 

@@ -20,7 +20,6 @@ import io.sentinelsync.stream.feed.FeedProtocol.Update;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketSubscriptionTest {
     private final List<String> messages = new ArrayList<>();
@@ -87,14 +86,15 @@ class BucketSubscriptionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "The window is fixed for each stream; see journal/bugs/storage/bug-buffers-outside-memory-budget.md",
-            withExceptions = AssertionError.class)
     void limitsUnconsumedBytesOfTwelveStreamsToFeedBudgetOfSmallHeap() {
         long maxBytesPerStream = MemoryBudget.FEEDS.computeBytes(512L << 20) / 12;
         Bytes row = Bytes.wrap(new byte[64 << 10]);
         long sentBytes = 0;
+        long reportedBytes = FeedProtocol.computeReportedBytes(0, FeedProtocol.computeWindowBytes(maxBytesPerStream));
+        var update = new Update(new ShardId(1), 1, 1, reportedBytes, List.of(), List.of(), List.of(), List.of());
+        subscription.applyUpdate(FeedProtocol.UPDATE
+                .requestCodec()
+                .decode(FeedProtocol.UPDATE.requestCodec().encode(update)));
 
         for (long index = 1; subscription.hasWindow(); index++) {
             sendEntry(new FeedEntry(
@@ -104,7 +104,7 @@ class BucketSubscriptionTest {
             sentBytes += row.length();
         }
 
-        assertThat(sentBytes).isLessThanOrEqualTo(maxBytesPerStream + row.length());
+        assertThat(sentBytes).isPositive().isLessThanOrEqualTo(maxBytesPerStream + row.length());
     }
 
     /** Each entry's index is also its operation's ID and its request's user key. */

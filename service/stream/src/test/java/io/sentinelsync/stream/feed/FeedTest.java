@@ -58,6 +58,7 @@ class FeedTest {
             id -> awaitsSecondVoter,
             () -> true,
             batchBudget,
+            () -> 1 << 20,
             new SimpleMeterRegistry(),
             new TraceLog());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -144,6 +145,25 @@ class FeedTest {
         commitEntry(StreamState.STREAMING, "x");
 
         waitForEvents("x 1", "x 3");
+    }
+
+    @Test
+    void deliversMoreThanTheWindowOfGateway() {
+        commitEntry(StreamState.STREAMING, "x");
+        subscribeBucket("x");
+        Bytes row = Bytes.wrap(new byte[1 << 20]);
+
+        for (long index = 2; index <= 4; index++) {
+            var entry = new FeedEntry(
+                    new StreamHead(new LogPosition(index, index), index, index, index, StreamState.STREAMING),
+                    List.of(new Operation("x", index, Operation.Kind.PUT, 1, Bytes.EMPTY, row)),
+                    List.of());
+            members.forEach(member -> member.appendEntry(entry));
+            await().atMost(TIMEOUT)
+                    .until(() -> events.contains("x " + entry.head().lastOpId()));
+        }
+
+        waitForEvents("gap 1", "subscribed [x] 1", "x 2", "x 3", "x 4");
     }
 
     @Test
@@ -380,6 +400,9 @@ class FeedTest {
                         id -> listAddresses(),
                         address -> false,
                         id -> false,
+                        () -> true,
+                        batchBudget,
+                        () -> 1 << 20,
                         meters,
                         new TraceLog())) {
             BucketFeed feed = slowClient.subscribeBuckets(STREAM, executor, new RecordingListener());
@@ -436,6 +459,7 @@ class FeedTest {
                 id -> awaitsSecondVoter,
                 () -> true,
                 batchBudget,
+                () -> 1 << 20,
                 new SimpleMeterRegistry(),
                 new TraceLog());
         BucketFeed feed = localClient.subscribeBuckets(STREAM, executor, new RecordingListener());

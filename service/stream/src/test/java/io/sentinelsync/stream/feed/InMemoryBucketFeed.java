@@ -149,7 +149,7 @@ public final class InMemoryBucketFeed implements BucketFeed {
             deliveredHead = null;
         }
         subscription = new BucketSubscription(
-                new Open(filter.takeAll(0), SUBSCRIBER, deliveredHead),
+                new Open(filter.takeAll(0, 0), SUBSCRIBER, deliveredHead),
                 position -> new MemberRole(true, true),
                 pushes::add,
                 nowNanos);
