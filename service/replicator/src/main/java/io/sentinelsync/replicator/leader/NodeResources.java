@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.leader;
 
 import io.sentinelsync.core.ByteBudget;
 import io.sentinelsync.core.DaemonThreads;
+import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.ReplicatorSettings;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 public final class NodeResources implements AutoCloseable {
     private static final long MAX_APPEND_BYTES = 32 << 20;
     private static final long MAX_REPLY_BYTES = 3_500_000;
+    private static final int TOUCHED_KEY_HEAP_DIVISOR = 16;
 
     private final ReplicatorSettings settings;
     private final ExecutorService evaluationPool;
@@ -66,7 +68,8 @@ public final class NodeResources implements AutoCloseable {
         }
         return new ResourceLimits(
                 Math.min(getStageBytes(), MAX_APPEND_BYTES),
-                Math.max(1, settings.memoryBytes() / 6 / Math.max(1, scanningStreams.size())));
+                Math.max(1, settings.memoryBytes() / 6 / Math.max(1, scanningStreams.size())),
+                MemoryBudget.getHeapBytes() / TOUCHED_KEY_HEAP_DIVISOR / Math.max(1, scanningStreams.size()));
     }
 
     void releaseShare(ShardId shardId) {

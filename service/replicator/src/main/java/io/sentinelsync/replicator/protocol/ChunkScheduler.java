@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  * of other streams. Only comparisons wait for free memory, because they fetch rows.
  */
 final class ChunkScheduler {
-    /** The lowest value of {@link #maxTouchedKeyCount}. */
+    /** The lowest value of {@link #maxTouchedKeyCount}, unless {@link ResourceLimits#touchedKeyBytes} is too small for it. */
     private static final int MIN_TOUCHED_KEY_LIMIT = 200_000;
+
+    private static final int TOUCHED_KEY_BYTES = 130;
 
     /** Every entry of a snapshot logs all ranges, so a stream with this many shares only reads that split none. */
     private static final int MAX_RANGE_COUNT = 4096;
@@ -64,7 +66,7 @@ final class ChunkScheduler {
     private AtomicLong lastScanId = new AtomicLong();
 
     private long digestBytesPerDocument = 64;
-    private int changesUntilCount = MIN_TOUCHED_KEY_LIMIT / 8;
+    private int changesSinceCount;
 
     /**
      * Beyond this, the chunk that has to remember the most events is read again. It grows with the memory, because a stream
@@ -117,7 +119,9 @@ final class ChunkScheduler {
         if (!tailReadCounts.isEmpty()) {
             tailReadCounts.retainAll(ranges.listCollections());
         }
-        maxTouchedKeyCount = Math.max(MIN_TOUCHED_KEY_LIMIT, limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
+        maxTouchedKeyCount = Math.max(
+                Math.min(MIN_TOUCHED_KEY_LIMIT, limits.touchedKeyBytes() / TOUCHED_KEY_BYTES),
+                limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
         long digestBytes = limits.scanBytes() / 2 / ranges.getChannels().size();
         int maxDocumentCount = Ints.saturatedCast(Math.max(1, digestBytes / digestBytesPerDocument));
         for (int channel : ranges.getChannels()) {
@@ -159,8 +163,8 @@ final class ChunkScheduler {
             return;
         }
         scan.observeChange(document);
-        if (--changesUntilCount == 0) {
-            changesUntilCount = MIN_TOUCHED_KEY_LIMIT / 8;
+        if (++changesSinceCount >= Math.min(MIN_TOUCHED_KEY_LIMIT, maxTouchedKeyCount) / 8) {
+            changesSinceCount = 0;
             while (scans.values().stream()
                             .mapToInt(ChunkScan::getTouchedKeyCount)
                             .sum()

@@ -6,9 +6,14 @@ package io.sentinelsync.replicator.protocol;
  *
  * @param appendBytes the size of uncommitted entries at which the stream stops fetching and merging
  * @param scanBytes the size of the rows that are being fetched or wait for their barrier. Digests take up to half as much again
+ * @param touchedKeyBytes the heap that the keys of the changes during chunk reads may take, if {@code scanBytes} allows them less
  */
-public record ResourceLimits(long appendBytes, long scanBytes) {
+public record ResourceLimits(long appendBytes, long scanBytes, long touchedKeyBytes) {
     static final int MAX_ENTRY_BYTES = 2 << 20;
+
+    public ResourceLimits(long appendBytes, long scanBytes) {
+        this(appendBytes, scanBytes, Long.MAX_VALUE);
+    }
 
     /** Returns the size at which pending data becomes an entry of its own. */
     long getEntryBytes() {

@@ -19,8 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TouchedKeyLimitTest {
     /** The keys of other shards' writes arrive as deletions. At 150,000 writes/s, these take 2 s. */
     @ParameterizedTest
-    @CsvSource({"16, true", "256, false"})
-    void discardsChunkOnlyWhenTouchedKeysExceedMemoryShare(long scanMebibytes, boolean isDiscarded) {
+    @CsvSource({"16, 64, 300000, true", "256, 64, 300000, false", "1, 64, 20000, false", "1, 1, 20000, true"})
+    void discardsChunkOnlyWhenTouchedKeysExceedMemoryShare(
+            long scanMebibytes, long touchedKeyMebibytes, int keyCount, boolean isDiscarded) {
         StreamEffects effects = Reflection.newProxy(StreamEffects.class, (proxy, method, arguments) -> null);
         var ranges = new PendingRanges();
         ranges.addRange(new PendingRange("orders", KeyRange.ALL, 1_000_000, 0));
@@ -32,11 +33,11 @@ class TouchedKeyLimitTest {
                 new FailureStreak(1));
         chunks.startReads(
                 new SentinelId(1, 1, 1),
-                new ResourceLimits(1 << 20, scanMebibytes << 20),
+                new ResourceLimits(1 << 20, scanMebibytes << 20, touchedKeyMebibytes << 20),
                 ChunkRequest.Priority.URGENT,
                 false);
 
-        for (int id = 0; id < 300_000; id++) {
+        for (int id = 0; id < keyCount; id++) {
             var key = IndexKeys.encodeDocumentKey("orders", DocumentKey.fromBsonValue(new BsonInt32(id)));
             chunks.observeChange(new EvaluatedDocument("orders", key, List.of(), null, 0));
         }
