@@ -121,7 +121,7 @@ final class ModelProcess implements IngestEnvironment, ScanEnvironment {
 
     @Override
     public boolean hasFeatureLevel7() {
-        return simulation.hasFeatureLevel6;
+        return simulation.hasFeatureLevel6 && simulation.hasFeatureLevel7;
     }
 
     @Override

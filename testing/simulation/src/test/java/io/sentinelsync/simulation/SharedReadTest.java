@@ -117,7 +117,20 @@ class SharedReadTest extends ScenarioTestBase {
     }
 
     @Test
+    void withholdsOversizedEventFromPollsAndDeliversItOnce() {
+        addStreams(5);
+        source.paddingBytes = 2 << 20;
+        source.putDocument(ORDERS, 0, FIRST_OWNER, false);
+
+        assertConvergesWithoutResnapshot();
+        assertThat(listNewOperations()).hasSize(1);
+        assertThat(simulation.spools).allMatch(spool -> spool.maxPollReplyBytes < 1 << 20);
+    }
+
+    /** From feature level 7 on, no poll carries an event of this size. */
+    @Test
     void dividesLargeRepliesBetweenMessages() {
+        simulation.hasFeatureLevel7 = false;
         addStreams(5);
         source.paddingBytes = 2 << 20;
         source.putDocument(ORDERS, 0, FIRST_OWNER, false);

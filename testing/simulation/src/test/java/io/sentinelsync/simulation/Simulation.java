@@ -64,6 +64,10 @@ final class Simulation {
     Duration chunkDelay = Duration.ZERO;
     double messageFaultProbability;
     boolean hasFeatureLevel6 = true;
+
+    /** Applies only together with {@link #hasFeatureLevel6}. */
+    boolean hasFeatureLevel7 = true;
+
     boolean waitsForReloads = true;
     boolean dropsStamps;
     boolean dropsBarriers;
