@@ -195,8 +195,14 @@ public class AdminClient {
                 "POST", formatPath("rule-sets", ruleSet, "plan"), request, DEPLOYMENT_TIMEOUT, DeploymentPlan.class);
     }
 
-    public DeployResult deployRules(String ruleSet, DeployRequest request) {
-        return sendRequest("PUT", formatPath("rule-sets", ruleSet), request, DEPLOYMENT_TIMEOUT, DeployResult.class);
+    /** Sends {@code plannedMethod} in the query, because nodes before 0.7.0 refuse an unknown field of the body. */
+    public DeployResult deployRules(String ruleSet, DeployRequest request, DeploymentPlan.Method plannedMethod) {
+        return sendRequest(
+                "PUT",
+                formatPath("rule-sets", ruleSet) + "?plannedMethod=" + plannedMethod,
+                request,
+                DEPLOYMENT_TIMEOUT,
+                DeployResult.class);
     }
 
     public CommandResult controlMigration(String ruleSet, MigrationCommand command) {

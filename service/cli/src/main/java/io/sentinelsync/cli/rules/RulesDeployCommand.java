@@ -123,11 +123,11 @@ final class RulesDeployCommand implements Callable<Integer> {
                 shardCount,
                 partialCheckpoints);
         String name = RulesCommand.resolveRuleSet(client, ruleSet);
-        boolean isStaged = false;
+        DeploymentPlan.Method method = DeploymentPlan.Method.MIGRATION;
         try {
             DeploymentPlan plan = client.planDeployment(name, request);
             printPlan(plan);
-            isStaged = plan.method() == DeploymentPlan.Method.STAGED;
+            method = plan.method();
             if (isDryRun) {
                 return RulesCommand.printOutcome(plan.holdReason(), null);
             }
@@ -137,7 +137,7 @@ final class RulesDeployCommand implements Callable<Integer> {
                 throw e;
             }
         }
-        RuleSets.DeployResult result = client.deployRules(name, request);
+        RuleSets.DeployResult result = client.deployRules(name, request, method);
         result.warnings().forEach(warning -> System.err.println("warning: " + warning));
         System.out.printf(
                 "%s: rule set %s, version %s, stream %s%n",
@@ -162,7 +162,7 @@ final class RulesDeployCommand implements Callable<Integer> {
                 result.version(),
                 result.inPlace(),
                 view -> view.ruleSet().equals(name) && view.version() == result.version() && isLatest.getAsBoolean());
-        if (exitStatus == 0 && isStaged && !isLatest.getAsBoolean()) {
+        if (exitStatus == 0 && method == DeploymentPlan.Method.STAGED && !isLatest.getAsBoolean()) {
             System.err.println("Another deployment has replaced these rules.");
             return 1;
         }

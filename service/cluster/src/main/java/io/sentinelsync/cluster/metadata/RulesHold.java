@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  * set serves nobody while it routes any user to rules that the operator has not deployed since.
  *
  * @param restoredGeneration the generation that the restored metadata or export had
- * @param sentinelGeneration the sentinel's generation, or {@code restoredGeneration} if the hold has another cause
- * @param deployments what the operator has deployed since the hold began
+ * @param sentinelGeneration the sentinel's generation, which is 0 if it was missing
+ * @param deployments what the operator has deployed or confirmed since the hold began
  */
 public record RulesHold(long restoredGeneration, long sentinelGeneration, List<DeployedRules> deployments) {
     public static final MetadataTable<RulesHold> TABLE = new MetadataTable<>("rules-holds", RulesHold.class);
@@ -22,10 +22,14 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
 
     /** Returns the hold of {@code ruleSet} if it refuses clients now. */
     public static Optional<RulesHold> findActive(MetadataView metadata, String ruleSet) {
-        return metadata.get(TABLE.getKey(ruleSet))
-                .filter(hold -> metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
-                        .filter(routing -> !hold.allowsStreams(metadata, routing, routing.listServingStreams()))
-                        .isPresent());
+        return metadata.get(TABLE.getKey(ruleSet)).filter(hold -> hold.refusesClients(metadata, ruleSet));
+    }
+
+    /** Returns whether {@code ruleSet} routes a user to rules that are not among {@link #deployments}. */
+    public boolean refusesClients(MetadataView metadata, String ruleSet) {
+        return metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
+                .filter(routing -> !allowsStreams(metadata, routing, routing.listServingStreams()))
+                .isPresent();
     }
 
     /** Holds every rule set if {@code sentinelGeneration} exceeds the metadata's, and returns whether it does. */
@@ -44,14 +48,24 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
      * left the earlier version since, which no rules generation counts until the last of them has.
      */
     public static void holdIncompleteChanges(MetadataView metadata, MetadataChanges changes) {
+        long generation = Generations.readFrom(metadata).rules();
         for (RuleSetRecord routing : metadata.list(RuleSetRecord.TABLE)) {
             long textCount = listRules(metadata, routing, routing.listServingStreams())
                     .map(DeployedRules::text)
                     .distinct()
                     .count();
             if (textCount > 1 && findActive(metadata, routing.name()).isEmpty()) {
-                changes.put(TABLE.getKey(routing.name()), createWithoutEvidence(metadata));
+                changes.put(TABLE.getKey(routing.name()), new RulesHold(generation, generation, List.of()));
             }
+        }
+    }
+
+    /** Holds every rule set after a start that has found no rules generation in the sentinel, although the metadata has one. */
+    public static void holdUnverifiable(MetadataView metadata, MetadataChanges changes) {
+        long generation = Generations.readFrom(metadata).rules();
+        if (generation > 0) {
+            var hold = new RulesHold(generation, 0, List.of());
+            metadata.list(RuleSetRecord.TABLE).forEach(routing -> changes.put(TABLE.getKey(routing.name()), hold));
         }
     }
 
@@ -73,18 +87,14 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
 
     /** Returns the cause, the effect and the remedy, for an operator. */
     public String formatMessage(String ruleSet) {
-        String cause = sentinelGeneration > restoredGeneration
-                ? "the metadata was restored with rulesGeneration=%d, but the source has recorded rulesGeneration=%d"
-                        .formatted(restoredGeneration, sentinelGeneration)
-                : "the metadata was restored from the middle of a deployment";
         return "Rule set %s serves nobody, because its rules may be outdated: %s. %s"
                 .formatted(
                         ruleSet,
-                        cause,
+                        describeCause(),
                         deployments.isEmpty()
                                 ? "Remedy: deploy the current rules with their --audience and --required-claim. If the restored ones are current, run `sentinel-sync rules confirm-restore --rule-set %s`."
                                         .formatted(ruleSet)
-                                : "It serves again once every user is routed to rules that were deployed since, and those have a checkpoint.");
+                                : "It serves again once every user is routed to rules that were deployed or confirmed since, and those have a checkpoint.");
     }
 
     /** A stream's record lists an earlier revision until a checkpoint has a later one, so that publication is awaited too. */
@@ -92,9 +102,14 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
         return listRules(metadata, routing, streamIds).allMatch(deployments::contains);
     }
 
-    private static RulesHold createWithoutEvidence(MetadataView metadata) {
-        long generation = Generations.readFrom(metadata).rules();
-        return new RulesHold(generation, generation, List.of());
+    private String describeCause() {
+        if (sentinelGeneration > restoredGeneration) {
+            return "the metadata was restored with rulesGeneration=%d, but the source has recorded rulesGeneration=%d"
+                    .formatted(restoredGeneration, sentinelGeneration);
+        }
+        return sentinelGeneration == restoredGeneration
+                ? "the metadata was restored from the middle of a deployment"
+                : "the sentinel was missing when the nodes started, so a restore from backups cannot be ruled out";
     }
 
     private static Stream<DeployedRules> listRules(

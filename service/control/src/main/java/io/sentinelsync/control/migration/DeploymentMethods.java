@@ -111,7 +111,7 @@ final class DeploymentMethods {
                     "The audience or the required claim changes too. Deployed separately, the rules could change in place.";
         } else if (StreamLoss.readFrom(metadata, state.active().id()) != StreamLoss.NONE) {
             reason = "The stream has lost data.";
-        } else if (isStaged && RulesHold.findActive(metadata, state.getName()).isPresent()) {
+        } else if (isStaged && RestoredMigrations.isStagingHeld(metadata, state)) {
             // MigrationController does not switch a held rule set, and only the switch would end the hold.
             reason = "The staging of these rules cannot continue, because the rule set is held after a restore.";
         } else if (staging != null && isStaged) {

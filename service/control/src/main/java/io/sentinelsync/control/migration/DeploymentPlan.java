@@ -3,6 +3,7 @@ package io.sentinelsync.control.migration;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +20,22 @@ public record DeploymentPlan(
         String reason,
         @Nullable Estimate estimate,
         @Nullable String holdReason) {
-    /** How the rules reach the clients. */
+    /** How the rules reach the clients, in rising order of the cost for existing ones. */
     public enum Method {
         UNCHANGED,
         FIRST_SNAPSHOT,
         IN_PLACE,
         STAGED,
         MIGRATION;
+
+        /** Parses the result of {@link #toString}. */
+        public static Method parseName(String name) {
+            return Arrays.stream(values())
+                    .filter(method -> method.toString().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "method=\"%s\" must be one of %s.".formatted(name, Arrays.toString(values()))));
+        }
 
         @JsonValue
         @Override

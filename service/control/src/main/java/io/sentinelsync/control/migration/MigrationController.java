@@ -4,7 +4,6 @@ import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RulesHistory;
-import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
@@ -133,8 +132,7 @@ public final class MigrationController implements AutoCloseable {
         }
         if (next.equals(state)
                 && state.active().getLatestRules().staging() != null
-                && RulesHold.findActive(cluster.metadata().getView(), state.getName())
-                        .isEmpty()) {
+                && !RestoredMigrations.isStagingHeld(cluster.metadata().getView(), state)) {
             DeploymentCheck check = stagingChecks.computeIfAbsent(
                     state.active().getLatestRules().id(), id -> new DeploymentCheck(this::startComparison));
             next = StagingPlanner.planStep(state, observeStaging(state.active()), check::pollHoldReasons);

@@ -2,11 +2,16 @@ package io.sentinelsync.control.migration;
 
 import static io.sentinelsync.cluster.metadata.RuleSetRecord.ALL_USERS_PERMILLE;
 
+import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RulesHold;
+import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
+import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.control.migration.RuleSetState.Candidate;
+import java.util.Optional;
 
 /**
- * Adapts the migration in progress to a deployment of a rule set that is held after a restore. That rule set serves nobody until
+ * Adapts the migration in progress to a deployment or confirmation of a rule set that is held after a restore. That rule set serves nobody until
  * every user is routed to the deployed rules, so no pause, manual control, pace or rollback window from the backup may delay
  * them. The hold itself keeps the restored rules from being served meanwhile. No I/O.
  */
@@ -24,6 +29,63 @@ final class RestoredMigrations {
                 ? completeMigration(candidate, deployment)
                 : endPrecedingMigration(candidate.migration(), deployment);
         return state.withCandidate(candidate.withMigration(migration));
+    }
+
+    /** Returns what all users get without a further command, unless a check holds it. Returns nothing if they stay divided. */
+    static Optional<DeployedRules> findFinalRules(RuleSetState state) {
+        Candidate candidate = state.candidate();
+        if (candidate == null) {
+            return Optional.of(
+                    state.active().getLatestRules().staging() != null && state.getHeldRules() == null
+                            ? RequestedDeployment.fromState(state).rules()
+                            : getRules(state, state.active()));
+        }
+        Deployment queued = candidate.migration().queued();
+        if (queued != null
+                && !queued.manual()
+                && candidate.migration().retiresUnused()
+                && !candidate.migration().paused()
+                && state.getHeldPolicyChange() == null) {
+            return Optional.of(getRules(state, queued.stream()));
+        }
+        return switch (state.computeFinalPermille()) {
+            case 0 -> Optional.of(getRules(state, state.active()));
+            case ALL_USERS_PERMILLE -> Optional.of(getRules(state, candidate.stream()));
+            default -> Optional.empty();
+        };
+    }
+
+    /** Removes the delays before {@link #findFinalRules} serve. The last migration keeps its rollback window. */
+    static RuleSetState accelerateMigration(RuleSetState state) {
+        Candidate candidate = state.candidate();
+        if (candidate == null) {
+            return state;
+        }
+        Migration migration = candidate.migration();
+        Deployment queued = migration.queued();
+        return state.withCandidate(candidate.withMigration(
+                queued == null
+                        ? migration.withPace(migration.pace().withOverrides(0.0, null))
+                        : migration
+                                .withPace(IMMEDIATE_PACE)
+                                .withQueued(new Deployment(
+                                        queued.stream(),
+                                        queued.manual(),
+                                        queued.pace().withOverrides(0.0, null),
+                                        queued.confirmed(),
+                                        queued.isRollback()))));
+    }
+
+    /** Returns whether a restore forbids the switch to the staged rules, because the operator has not confirmed them since. */
+    static boolean isStagingHeld(MetadataView metadata, RuleSetState state) {
+        return RulesHold.findActive(metadata, state.getName())
+                .filter(hold -> !hold.deployments()
+                        .contains(RequestedDeployment.fromState(state).rules()))
+                .isPresent();
+    }
+
+    private static DeployedRules getRules(RuleSetState state, StreamRecord stream) {
+        return new DeployedRules(stream.rulesText(), state.getDeployedPolicy(stream));
     }
 
     /** Moves all users to {@code candidate}, which has the rules of {@code deployment}. */

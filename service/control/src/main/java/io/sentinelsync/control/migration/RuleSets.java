@@ -246,10 +246,16 @@ public final class RuleSets {
      * connectionCount} sets the default pace of a migration.
      */
     public DeployResult deployRules(String name, DeployRequest options, long connectionCount) {
+        return deployRules(name, options, connectionCount, DeploymentPlan.Method.MIGRATION);
+    }
+
+    /** Like the method above, but refuses a deployment that costs the clients more than {@code plannedMethod} does. */
+    public DeployResult deployRules(
+            String name, DeployRequest options, long connectionCount, DeploymentPlan.Method plannedMethod) {
         MetadataView latest = metadata.readLatest().join();
         DeployRequest request = addStatedPolicy(latest, name, resolveDatabases(latest, name, options));
         RuleSetOptions ruleSetOptions = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
-        DeployResult result = deployRules(latest, name, request, connectionCount, false, false);
+        DeployResult result = deployRules(latest, name, request, connectionCount, plannedMethod, false, false);
         RuleSetOptions previousOptions = RuleSetOptions.readFrom(latest, name);
         if (!ruleSetOptions.equals(previousOptions)) {
             String change = OptionChanges.describeChange(previousOptions, ruleSetOptions)
@@ -275,6 +281,7 @@ public final class RuleSets {
             String name,
             DeployRequest request,
             long connectionCount,
+            DeploymentPlan.Method plannedMethod,
             boolean isRollback,
             boolean isConfirmation) {
         CompiledRules rules = compileRequest(name, request);
@@ -290,6 +297,15 @@ public final class RuleSets {
                 .orElseGet(() -> request.overridePolicy(TokenPolicy.ofAudience(name)));
         if (initial.isPresent() && existing.isEmpty()) {
             Decision planned = methods.decideMethod(metadataView, initial.get(), request, rules, false);
+            if (planned.plan().method().compareTo(plannedMethod) > 0) {
+                throw initial.get()
+                        .createConflict(
+                                "was planned with method=%s, but would now need method=%s, so nothing was deployed. %s Remedy: fix that cause and repeat the command, or deploy with --migrate."
+                                        .formatted(
+                                                plannedMethod,
+                                                planned.plan().method(),
+                                                planned.plan().reason()));
+            }
             Decision decision = isConfirmation ? planned.withConfirmation() : planned;
             if (decision.rules() != null) {
                 return changeInPlace(initial.get(), policy, decision, warnings, request, isRollback);
@@ -524,6 +540,10 @@ public final class RuleSets {
                             .formatted(command.action(), RuleSetMessages.formatDeployCommand(name)));
         }
         TokenPolicy policy = deployment.rules().tokenPolicy();
+        // Only rules that were planned within their stream are held in it. A rollback has printed no plan.
+        DeploymentPlan.Method plannedMethod = deployment.isRollback() || command.migrationSeconds() != null
+                ? DeploymentPlan.Method.MIGRATION
+                : DeploymentPlan.Method.STAGED;
         // The rules are planned again, because their collections can have grown.
         var request = new DeployRequest(
                 deployment.rules().text(),
@@ -536,26 +556,45 @@ public final class RuleSets {
                 null,
                 false,
                 null);
-        DeployResult result =
-                deployRules(latest, name, request, connectionCount, deployment.isRollback(), held != null);
+        DeployResult result = deployRules(
+                latest, name, request, connectionCount, plannedMethod, deployment.isRollback(), held != null);
         return new CommandResult(result.message(), result.holdReason(), result.nextStep());
     }
 
-    /** Ends the {@link RulesHold} of a rule set, and returns a message that names what serves again. */
+    /**
+     * Confirms that no command followed the backup, and returns a message that names what serves again. A deployment that was in
+     * progress can have ended since, so the {@link RulesHold} lasts until it has ended again.
+     */
     public String confirmRestore(String name) {
         MetadataView confirmed = metadata.update((metadataView, changes) -> {
                     RuleSetState state = getState(metadataView, name);
-                    if (RulesHold.findActive(metadataView, name).isEmpty()) {
-                        throw state.createConflict("is not held after a restore. Nothing was changed.");
+                    RulesHold hold = RulesHold.findActive(metadataView, name)
+                            .orElseThrow(
+                                    () -> state.createConflict("is not held after a restore. Nothing was changed."));
+                    MetadataKey<RulesHold> key = RulesHold.TABLE.getKey(name);
+                    RulesHold pending = RestoredMigrations.findFinalRules(state)
+                            .map(rules -> hold.withDeployment(rules, Set.of()))
+                            .filter(next -> next.refusesClients(metadataView, name))
+                            .orElse(null);
+                    if (pending == null) {
+                        changes.remove(key);
+                    } else {
+                        changes.put(key, pending);
+                        RestoredMigrations.accelerateMigration(state).writeTo(metadataView, changes);
                     }
-                    changes.remove(RulesHold.TABLE.getKey(name));
                     // A backup of the lost history has the current generation, but other rules than the confirmed ones.
                     GenerationRecord.markRulesChanged(metadataView, changes);
                 })
                 .join();
         RuleSetState state = getState(confirmed, name);
-        String message = "Rule set %s serves again, with version %d and %s."
-                .formatted(name, state.active().version(), state.tokenPolicy().formatSettings());
+        String message = RulesHold.findActive(confirmed, name).isPresent()
+                ? "Rule set %s serves again, with %s, once its deployment in progress has reached every user."
+                        .formatted(name, state.tokenPolicy().formatSettings())
+                : "Rule set %s serves again, with version %d and %s."
+                        .formatted(
+                                name,
+                                state.active().version(),
+                                state.tokenPolicy().formatSettings());
         eventLog.recordEvent(
                 ServerError.RESTORED_RULES_CONFIRMED, state.active().id(), message);
         return message;

@@ -105,6 +105,15 @@ final class DeploymentModel {
         createRuleSets().confirmRestore(NAME);
         countGeneration();
         oracle = oracle.withDeployedSinceRestore(null);
+        if (!isDeploymentHeld()) {
+            // The deployment can have reached every user before the restore.
+            listServedGrants()
+                    .forEach(served -> served.forEach(grant -> check(
+                            grant.isWithin(oracle.expected()),
+                            "resumes with %s, but expected=%s",
+                            grant,
+                            oracle.expected())));
+        }
     }
 
     void loseStream(boolean isCandidate) {
@@ -160,7 +169,9 @@ final class DeploymentModel {
                 .planStep(state, this::observeStream, STEP_SECONDS);
         if (next.equals(state) && !isLost(state.active())) {
             next = state.updateHistory(history -> history.withPublished(Integer.MAX_VALUE));
-            if (next.equals(state) && state.active().getLatestRules().staging() != null && !isHeldAfterRestore()) {
+            if (next.equals(state)
+                    && state.active().getLatestRules().staging() != null
+                    && !RestoredMigrations.isStagingHeld(metadata.getView(), state)) {
                 next = planStagingStep(state, false);
             }
         }
@@ -189,10 +200,8 @@ final class DeploymentModel {
             return;
         }
         check(
-                !isHeldAfterRestore()
-                        || oracle.isUndone()
-                        || oracle.deployedSinceRestore().isEmpty(),
-                "the deployment does not end the hold of the restore");
+                !isHeldAfterRestore() || oracle.isUndone() || Set.of().equals(oracle.deployedSinceRestore()),
+                "the command does not end the hold of the restore");
         for (Set<Grant> served : listServedGrants()) {
             check(oracle.isUndone() || isHeldAfterRestore() || !served.isEmpty(), "nobody is served");
             served.forEach(grant ->

@@ -132,6 +132,37 @@ class RequestedDeploymentTest {
     }
 
     @Test
+    void servesAConfirmedBackupFromAStagingOnlyAfterItsSwitch() {
+        deployRules("first");
+        deployRules("large");
+        metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9));
+
+        assertThat(ruleSets.confirmRestore("north")).contains("once its deployment in progress");
+        assertThat(RestoredMigrations.isStagingHeld(metadata.getView(), getState()))
+                .isFalse();
+        runStagingStep(false);
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isPresent();
+        metadata.update(getState().updateHistory(history -> history.withPublished(Integer.MAX_VALUE))::writeStep);
+
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"second", "large"})
+    void refusesACostlierMethodThanThePlannedOne(String column) {
+        deployRules("first");
+        RuleSetState before = getState();
+        DeployRequest request = InPlaceCommandTest.createRequest(column, null, column.equals("second"));
+
+        assertThatThrownBy(() -> ruleSets.deployRules("north", request, 0, DeploymentPlan.Method.IN_PLACE))
+                .hasMessageContaining("was planned with method=in-place");
+        assertThat(getState()).isEqualTo(before);
+        assertThat(ruleSets.deployRules("north", request, 0, DeploymentPlan.Method.MIGRATION)
+                        .changed())
+                .isTrue();
+    }
+
+    @Test
     void countsTheEndOfAMigrationThatChangesOnlyShardsAndAudience() {
         deployRules("first", "north", "contractors");
         String rules = getState().active().rulesText();

@@ -2,11 +2,11 @@ package io.sentinelsync.sentinel.identity;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.EventLog;
-import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
+import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * lacks, or has stored the holds for such a change. It stays verified until its generations decrease. Thread-safe.
  */
 public final class GenerationGuard {
+    /** The last epoch that an operator has started, by a takeover or a move of the source. */
+    private static final MetadataKey<Long> TAKEOVER_EPOCH_KEY = new MetadataKey<>("takeover-epoch", Long.class);
+
     private final Metadata metadata;
     private final EventLog eventLog;
     private final AtomicBoolean isComparingProgress = new AtomicBoolean();
@@ -37,10 +40,6 @@ public final class GenerationGuard {
     /** The highest generations of the metadata since it was verified, or null if it is not verified. */
     @GuardedBy("this")
     private @Nullable AllGenerations verifiedGenerations;
-
-    /** Below feature level 6, no peer can report its verification, so a node serves clients even if its own fails. */
-    @GuardedBy("this")
-    private boolean isVerificationWaived;
 
     /** The highest membership generation that a linearizable read has lacked. It outlasts a deletion of the sentinel. */
     @GuardedBy("this")
@@ -94,7 +93,7 @@ public final class GenerationGuard {
     }
 
     private synchronized Optional<ServiceException> computeClientRefusal(String ruleSet) {
-        boolean mayServe = isVerified() || isVerificationWaived;
+        boolean mayServe = isVerified();
         Optional<ServiceException> refusal = findRefusal();
         // A view that is read after the verification includes its holds.
         MetadataView view = metadata.getView();
@@ -145,12 +144,6 @@ public final class GenerationGuard {
         }
     }
 
-    /** Reports that a read of the sentinel has ended, whatever its result. */
-    synchronized void completeRead() {
-        isVerificationWaived =
-                !isVerified() && (isVerificationWaived || !metadata.getView().isEnabled(FeatureLevel.LEVEL_6));
-    }
-
     /** Verifies the metadata if it has reached the generations that a peer has verified. */
     public CompletableFuture<?> acceptPeerVerification(AllGenerations peerGenerations) {
         return metadata.readLatest().thenAccept(latest -> acceptIfCurrent(latest, peerGenerations));
@@ -177,7 +170,15 @@ public final class GenerationGuard {
         MetadataView latest = compareWithLatest(recorded).join();
         if (!isVerified()) {
             // The lost sentinel can have been that of a cluster which took over the source while this one was stopped.
-            metadata.update((metadataView, changes) -> withholdEarlierCheckpoints(metadataView, changes, epoch))
+            metadata.update((metadataView, changes) -> {
+                        withholdEarlierCheckpoints(metadataView, changes, epoch);
+                        // The first epoch has no earlier sentinel, and an operator who takes over expects none.
+                        if (recorded.rules() == 0
+                                && epoch.epoch()
+                                        > metadataView.get(TAKEOVER_EPOCH_KEY).orElse(1L)) {
+                            RulesHold.holdUnverifiable(metadataView, changes);
+                        }
+                    })
                     .join();
         }
         return Generations.readFrom(latest).computeMaximum(recorded);
@@ -188,7 +189,13 @@ public final class GenerationGuard {
      *
      * @param isForeign whether another cluster wrote {@code observed}. It can be a successor that has revoked access since
      */
-    void adoptAtTakeover(MetadataView latest, MetadataChanges changes, @Nullable Bytes observed, boolean isForeign) {
+    void adoptAtTakeover(
+            MetadataView latest,
+            MetadataChanges changes,
+            @Nullable Bytes observed,
+            boolean isForeign,
+            SentinelEpoch successor) {
+        changes.put(TAKEOVER_EPOCH_KEY, successor.epoch());
         Generations recorded = SentinelGenerations.readFrom(observed);
         if (!isForeign || !SentinelGenerations.hasSameRules(observed, latest)) {
             RulesHold.holdIfOutdated(latest, changes, recorded.rules());

@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 public final class GenerationPublisher {
     private static final int FORMAT_VERSION = 1;
 
-    /** Returns the generations that the node has verified, and fails if it has not. Needs feature level 6. */
+    /** Returns the generations that the node has verified, and fails if it has not or if it runs release 0.5.0. */
     private static final RpcMethod<Boolean, AllGenerations> READ_VERIFIED = new RpcMethod<>(
             "sentinel.readVerifiedGenerations",
             TrafficClass.CONTROL,
@@ -108,7 +108,7 @@ public final class GenerationPublisher {
     /** Asks one peer for its verification or, on the coordinator, counts the changes that no command awaits. Does not block. */
     public void onTimer() {
         MetadataView metadata = cluster.metadata().getView();
-        if (!runningStep.isDone() || !metadata.isEnabled(FeatureLevel.LEVEL_6)) {
+        if (!runningStep.isDone()) {
             return;
         }
         // The next tick repeats a failed step.

@@ -180,11 +180,7 @@ public final class OwnershipGuard {
     /** Reads the sentinel, updates the refusal and returns what it has read. Blocks. */
     @Nullable
     public Bytes readSentinel() {
-        try {
-            return readSentinel(false);
-        } finally {
-            generationGuard.completeRead();
-        }
+        return readSentinel(false);
     }
 
     /** Like {@link #readSentinel()}, with {@link SentinelStore#readLatestSentinel}. A refused node must not call it. */

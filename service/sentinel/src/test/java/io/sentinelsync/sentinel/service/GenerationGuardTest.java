@@ -43,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose metadata is restored, stale or current, beside the sentinel that has recorded it. */
 class GenerationGuardTest {
@@ -396,8 +397,25 @@ class GenerationGuardTest {
         assertThat(restarted.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
         long newId = restarted.writeBump().getCheckpointId();
 
-        assertThat(restarted.findRefusalCode("north")).isNull();
+        // The successor can have revoked access.
+        assertThat(restarted.findRefusalCode("north")).isEqualTo("RULES_OUTDATED");
         assertThat(restarted.getLowerBound()).isGreaterThan(oldId).isLessThan(newId);
+    }
+
+    @ParameterizedTest(name = "takesOver={0}")
+    @ValueSource(booleans = {true, false})
+    void holdsBackupWhoseSentinelIsMissingUnlessAnOperatorTakesOver(boolean takesOver) {
+        original.deployRules("north");
+        original.recordChanges();
+        database.restoreSentinel(null);
+        Node restored = startFromBackup();
+        if (takesOver) {
+            restored.takeOverSource(() -> {});
+        }
+
+        restored.writeBump();
+
+        assertThat(restored.findRefusalCode("north")).isEqualTo(takesOver ? null : "RULES_OUTDATED");
     }
 
     @Test
@@ -412,9 +430,11 @@ class GenerationGuardTest {
         assertThat(readSentinel()).isEqualTo(new Generations(1, 0));
     }
 
-    /** The limit that docs/guarantees.md states: the state equals that after a power loss at the time of the backup. */
     @Test
-    void cannotDetectRestoreThatIncludesSentinel() {
+    @ExpectedToFail(
+            value = "The state equals that after a power loss at the time of the backup.",
+            withExceptions = AssertionError.class)
+    void holdsRestoreThatIncludesSentinel() {
         Bytes sentinelBackup = database.getSentinel();
         original.deployRules("north");
         original.recordChanges();
@@ -423,7 +443,7 @@ class GenerationGuardTest {
 
         restored.writeBump();
 
-        assertThat(restored.findRefusalCode("north")).isNull();
+        assertThat(restored.findRefusalCode("north")).isEqualTo("RULES_OUTDATED");
     }
 
     @ParameterizedTest
@@ -460,6 +480,20 @@ class GenerationGuardTest {
         Node restored = startFromBackup();
         restored.writeBump();
         assertThat(restored.findRefusalCode("north")).isEqualTo("RULES_OUTDATED");
+    }
+
+    @Test
+    void servesNoBackupOfLevel5WhileTheSentinelCannotBeRead() {
+        original.metadata.update((metadataView, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_5));
+        backup = original.metadata.getView();
+        Node restored = startFromBackup();
+        restored.store.beforeRead = () -> {
+            throw new IllegalStateException("The source is down.");
+        };
+
+        restored.guard.refreshState();
+
+        assertThat(restored.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
     }
 
     private Node startFromBackup() {

@@ -22,6 +22,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.node.Membership;
 import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.clients.ClientQueries;
+import io.sentinelsync.control.migration.DeploymentPlan;
 import io.sentinelsync.control.migration.MigrationCommand;
 import io.sentinelsync.control.migration.RuleSetState;
 import io.sentinelsync.control.migration.RuleSets;
@@ -131,11 +132,15 @@ public final class AdminRoutes {
         // list. Returns
         // `{streamId, version, changed, streamCreated, inPlace, warnings, message, holdReason, nextStep}`. `message`
         // says what changed, and `holdReason` is null unless the deployment is already held.
+        // `?plannedMethod=` takes the `method` of a plan, and refuses a costlier one.
         router.addRoute("PUT /admin/rule-sets/:name", request -> {
             sentinel.checkOwnership();
             String name = request.getParameter("name");
             RuleSets.DeployResult result = ruleSets.deployRules(
-                    name, request.decodeBody(RuleSets.DeployRequest.class), countConnections(status, name));
+                    name,
+                    request.decodeBody(RuleSets.DeployRequest.class),
+                    countConnections(status, name),
+                    DeploymentPlan.Method.parseName(request.parameters().getOrDefault("plannedMethod", "migration")));
             return sentinel.awaitGenerationBump().map(result::withWarning).orElse(result);
         });
         // Not a field of the deployment, which a node of an earlier release would ignore and then deploy.
