@@ -13,7 +13,7 @@
   Another independent model tester showed that it ignored the keys of a nested claim, which it now compares too.
 - **Third fix.** An independent model tester showed that a key passed if it was read through `json_each` or another function, because only chains of extractions from a parameter
   were compared. Now every extraction in a request's selection is, and every expression on `json_keys` or on the `key` of `json_each`. A renamed sync stream is held too if no
-  sampled user subscribes to it. `reportsMistypedKeyOfFunctionResultWithoutUsers`, `reportsOnlyMistypedKeyOfIteratedClaimWithoutUsers` and
+  sampled user subscribes to it. `reportsMistypedKeyOfFunctionResultWithoutUsers`, `reportsOnlyChangedConditionOnIteratedClaimWithoutUsers` and
   `reportsMistypedStreamNameWithoutSubscribers` failed without it. An intended rename needs `confirm` in that state, and so does a known key that is read through another function.
 - **Limits.** Without users, a wrong claim that another rule already reads passes, and so does a misspelled value with which a claim is compared.
 - **Fourth fix.** An independent model tester found two more deployments that passed without users: a misspelled key in `lower(key) = 'region'` on `json_each`, and the removal of

@@ -75,7 +75,7 @@ final class RowLosses {
     private RowLosses() {}
 
     /**
-     * Returns a sentence for each table that loses more than half of its rows. A table that the new rules omit was removed
+     * Returns a sentence for each table that loses more than half of its rows. A lookup that the new rules omit was removed
      * on purpose, unless they also start to read a collection that yields nothing, as a misspelling in FROM does.
      */
     static List<String> describeLosses(Version serving, Version candidate) {
@@ -154,6 +154,7 @@ final class RowLosses {
                         .map("the wildcard %s%%"::formatted);
         return Stream.concat(emptyTables, emptyWildcards)
                 .findFirst()
-                .map(added -> "%s, and %s is new and has none.".formatted(loss, added));
+                .map(added -> "%s, and %s is new and has none.".formatted(loss, added))
+                .or(() -> table.lookup() ? Optional.empty() : Optional.of(loss + ", because the new rules omit it."));
     }
 }

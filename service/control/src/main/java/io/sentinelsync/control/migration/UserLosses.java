@@ -164,7 +164,7 @@ final class UserLosses {
         }
         Map<String, String> lossesByTable = new TreeMap<>();
         losers.elementSet().stream()
-                // A table that the new rules omit was removed on purpose, or RowLosses reports it.
+                // RowLosses reports a table that the new rules omit.
                 .filter(group -> candidate.rules().namesTable(new OutputTable(group.table(), false))
                         && 2 * losers.count(group) > members.count(group))
                 .filter(group -> !group.isUnread()
@@ -192,19 +192,29 @@ final class UserLosses {
     }
 
     /**
-     * Returns a sentence if {@code candidate} grants a table of {@code serving} through a claim or parameter that {@code
-     * serving} does not read. Only a user's request can show that its name is correct.
+     * Returns a sentence if {@code candidate} grants a table of {@code serving} through a new condition on a claim or parameter.
+     * Only a user's request can show that its names and values are correct.
      */
     private static List<String> describeUncheckedParameters(CompiledRules serving, Plan candidate) {
-        Set<String> prefixes = listPrefixesOfExistingTables(serving, candidate);
-        Set<String> parameters = listParameters(candidate, prefixes::contains);
-        parameters.removeAll(listParameters(serving.getPlan(), prefix -> true));
+        Set<String> parameters = new TreeSet<>();
+        for (Plan.BucketSource source : candidate.sources()) {
+            CollectionPattern table = source.query().getTablePattern();
+            if (mayExistIn(serving, table)) {
+                Set<String> known = streamConditions(serving.getPlan(), table)
+                        .map(Selection::toString)
+                        .collect(Collectors.toSet());
+                streamConditions(candidate, table)
+                        .filter(selection -> !known.contains(selection.toString()))
+                        .flatMap(UserLosses::streamParameters)
+                        .forEach(parameters::add);
+            }
+        }
         // Every accepted token has this claim.
         parameters.remove(new Expr.Parameter(Expr.ParameterKind.AUTH, List.of("sub")).toString());
         return parameters.isEmpty()
                 ? List.of()
                 : List.of(
-                        "Existing tables would depend on %s, which the current rules do not read. No client has connected since the gateways started, so a misspelled name cannot be detected."
+                        "Existing tables would depend on %s in a way that the current rules do not. No client has connected since the gateways started, so a misspelled name or value cannot be detected."
                                 .formatted(String.join(", ", parameters)));
     }
 
@@ -266,25 +276,32 @@ final class UserLosses {
     private static Set<String> listPrefixesOfExistingTables(CompiledRules serving, Plan candidate) {
         Set<String> prefixes = new HashSet<>();
         for (Plan.BucketSource source : candidate.sources()) {
-            CollectionPattern tables = source.query().getTablePattern();
-            if (tables.isPrefix() || serving.namesTable(new OutputTable(tables.name(), false))) {
+            if (mayExistIn(serving, source.query().getTablePattern())) {
                 prefixes.add(source.prefix());
             }
         }
         return prefixes;
     }
 
-    /** Returns the claims and parameters, and the keys in them, that the grants of the buckets with {@code isSelectedPrefix} read. */
-    private static Set<String> listParameters(Plan plan, Predicate<String> isSelectedPrefix) {
+    private static boolean mayExistIn(CompiledRules serving, CollectionPattern table) {
+        return table.isPrefix() || serving.namesTable(new OutputTable(table.name(), false));
+    }
+
+    /** Returns the selections on a user's request through which {@code plan} grants {@code table}. */
+    private static Stream<Selection> streamConditions(Plan plan, CollectionPattern table) {
+        Set<String> prefixes = plan.sources().stream()
+                .filter(source -> source.query().getTablePattern().equals(table))
+                .map(Plan.BucketSource::prefix)
+                .collect(Collectors.toSet());
         return plan.definitions().stream()
                 .flatMap(definition -> definition.grants().stream())
-                .filter(grant -> isSelectedPrefix.test(grant.prefix()))
-                .flatMap(UserLosses::streamRequestSelections)
-                .flatMap(selection -> selection
-                        .streamNodes()
-                        .filter(UserLosses::isParameterAccess)
-                        .map(node -> formatAccess(node, selection)))
-                .collect(Collectors.toCollection(TreeSet::new));
+                .filter(grant -> prefixes.contains(grant.prefix()))
+                .flatMap(UserLosses::streamRequestSelections);
+    }
+
+    /** Returns the claims and parameters that {@code selection} reads, and the keys in them. */
+    private static Stream<String> streamParameters(Selection selection) {
+        return selection.streamNodes().filter(UserLosses::isParameterAccess).map(node -> formatAccess(node, selection));
     }
 
     private static Stream<Selection> streamRequestSelections(Plan.Grant grant) {

@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single cases of the invariant of {@link RequestedDeployment}, which {@link DeploymentModelTest} checks for all sequences. */
 class RequestedDeploymentTest {
@@ -120,6 +121,20 @@ class RequestedDeploymentTest {
 
         assertThatThrownBy(() -> applyAction("abort", null)).hasMessageContaining("has no migration");
         assertThat(getState().tokenPolicy().audiences()).containsExactly("north");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A backup that has only had the default policy shows nothing of a later one.",
+            withExceptions = AssertionError.class)
+    void refusesOmittedAudienceAfterARestoreThatLostItsFirstChange() {
+        deployRules("first");
+        MetadataView backup = metadata.getView();
+        deployRules("first", "staff");
+        metadata.restoreBackup(backup);
+        metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9));
+
+        assertThatThrownBy(() -> deployRules("first")).hasMessageContaining("must name its values");
     }
 
     @Test

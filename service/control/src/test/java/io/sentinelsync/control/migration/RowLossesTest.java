@@ -15,6 +15,7 @@ import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowLossesTest {
     /** {@code rowCounts} lists {@code table=count}, with a tilde before a lookup. */
@@ -28,15 +29,24 @@ class RowLossesTest {
             "jbo%"          | members | ~members=10             | The rows of the table jobs would fall from 100 to 0, and the wildcard jbo% is new and has none.
             jobs            | members | jobs=100                | The rows of the lookup of members would fall from 10 to 0.
             jobs            | member  | jobs=100                | The rows of the lookup of members would fall from 10 to 0, and the lookup of member is new and has none.
-            jobs AS tasks   | members | tasks=100 ~members=10   | ''
+            jobs AS tasks   | members | tasks=100 ~members=10   | The rows of the table jobs would fall from 100 to 0, because the new rules omit it.
             archive AS jobs | teams   | jobs=100 ~teams=1       | ''
-            unused          | members | ~members=10             | ''
+            unused          | members | ~members=10             | The rows of the table jobs would fall from 100 to 0, because the new rules omit it.
             """)
     void reportsLossesThatSuggestMisspelledNames(String from, String lookup, String rowCounts, String expected) {
         RowLosses.Version serving = createVersion("jobs", "members", "jobs=100 ~members=10");
 
         assertThat(String.join(" ", RowLosses.describeLosses(serving, createVersion(from, lookup, rowCounts))))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The counts equal those of an intended revocation.", withExceptions = AssertionError.class)
+    void reportsAFaultThatRemovesHalfOfATable() {
+        assertThat(RowLosses.describeLosses(
+                        createVersion("jobs", "members", "jobs=100 ~members=10"),
+                        createVersion("jobs", "members", "jobs=50 ~members=10")))
+                .isNotEmpty();
     }
 
     @ParameterizedTest

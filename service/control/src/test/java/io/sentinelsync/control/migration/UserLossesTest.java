@@ -110,7 +110,7 @@ class UserLossesTest {
                 "owner IN (SELECT value FROM json_each(auth.parameter('teams')) WHERE key = 'name')",
                 "'name' IN json_keys(auth.parameter('teams'))"
             })
-    void reportsOnlyMistypedKeyOfIteratedClaimWithoutUsers(String condition) {
+    void reportsOnlyChangedConditionOnIteratedClaimWithoutUsers(String condition) {
         String rules = RULES.replace("owner = auth.parameter('employee')", condition);
         String extendedRules = rules.replace("FROM catalog", "FROM catalog WHERE " + condition);
 
@@ -120,6 +120,12 @@ class UserLossesTest {
                 .asString()
                 .contains("nmae", "teams");
         assertThat(UserLosses.describeLosses(List.of(), createVersion(rules), createVersion(extendedRules)))
+                .as("a known claim can be the wrong one for another table")
+                .hasSize(1);
+        assertThat(UserLosses.describeLosses(
+                        List.of(),
+                        createVersion(rules),
+                        createVersion(rules.replace("id FROM jobs", "id, title FROM jobs"))))
                 .isEmpty();
     }
 
@@ -266,13 +272,16 @@ class UserLossesTest {
             subscription.parameter('crew') | subscription.parameter('crw')                          | 1
             connection.parameter('crew')   | connection.parameter('crw')                            | 1
             FROM catalog                   | FROM catalog WHERE crew = auth.parameter('crw')        | 1
-            FROM catalog                   | FROM catalog WHERE owner = auth.parameter('employee')  | 0
+            FROM catalog                   | FROM catalog WHERE owner = auth.parameter('employee')  | 1
+            supervisor                     | superviser                                             | 1
+            auth.parameter('employee')     | auth.parameter('role')                                 | 1
+            id FROM jobs                   | id, title FROM jobs                                    | 0
             FROM catalog                   | FROM products WHERE crew = auth.parameter('crew')      | 0
             auth.parameter('employee')     | auth.user_id()                                         | 0
             auth.parameter('employee')     | auth.parameter('employee') ->> 'nmae'                  | 1
             own:                           | renamed:                                               | 0
             """)
-    void reportsOnlyNewParameterOfExistingTableWithoutUsers(String original, String replacement, int reasonCount) {
+    void reportsOnlyNewConditionOfExistingTableWithoutUsers(String original, String replacement, int reasonCount) {
         assertThat(UserLosses.describeLosses(
                         List.of(), createVersion(RULES), createVersion(RULES.replace(original, replacement))))
                 .hasSize(reasonCount);

@@ -124,7 +124,10 @@ class InPlaceRulesIT extends FaultClusterFixture {
             checkChange(online, "rules deploy " + writeRules(upperCase, NOTES), SITE_COUNT, "110 SITE");
             checkChange(online, "rules deploy " + writeRules(upperCase + " AND rank >= 10", NOTES), 100, "100 SITE");
             checkChange(online, "rules migrate rollback", SITE_COUNT, "110 SITE");
-            checkChange(online, "rules deploy " + writeRules(NOTES), 0, "0 ");
+            assertThat(CommandResult.runFailingCommand(
+                            "rules deploy --dry-run %s --directory %s".formatted(writeRules(NOTES), directory)))
+                    .contains("DEPLOYMENT_HELD", "because the new rules omit it");
+            checkChange(online, "rules deploy --accept-row-loss " + writeRules(NOTES), 0, "0 ");
             checkChange(online, "rules migrate rollback", SITE_COUNT, "110 SITE");
             // The new query is first, so the compiler gives its buckets the name that the notes have.
             checkChange(online, "rules deploy " + writeRules(PARTS, upperCase, NOTES), 1, "110 SITE");

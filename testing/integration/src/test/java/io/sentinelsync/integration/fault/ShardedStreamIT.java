@@ -104,7 +104,7 @@ class ShardedStreamIT extends ShardedClusterFixture {
                     .until(() -> Iterables.getLast(syncClient.getCheckpoints())
                             .rows()
                             .containsKey("labels/red"));
-            cluster.deployAndWait(SHARDED_RULES);
+            cluster.deployAndWait(SHARDED_RULES, Map.of("acceptRowLoss", true));
         });
         assertThat(waitForOnlyStream(4).path("id").asText()).isEqualTo(streamId);
     }
