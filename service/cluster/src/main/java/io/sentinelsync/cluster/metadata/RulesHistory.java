@@ -140,6 +140,10 @@ public record RulesHistory(
         return new RulesHistory(revisions, null, newHeld, checked);
     }
 
+    public RulesHistory withoutHeld() {
+        return new RulesHistory(revisions, rollbackText, null, checked);
+    }
+
     public RulesHistory withoutRollback() {
         return new RulesHistory(revisions, null, held, checked);
     }

@@ -69,12 +69,9 @@ record ChangeScope(CompiledRules before, CompiledRules after, Set<String> collec
                 .flatMap(collection -> getDifference().listChangedTables(collection).stream())
                 .collect(Collectors.toSet());
         Set<OutputTable> unchanged = Sets.difference(common, affected);
-        Set<OutputTable> resent = Sets.filter(
-                unchanged,
-                table -> !table.lookup()
-                        && (isNewStream
-                                || newBuckets.stream()
-                                        .anyMatch(buckets -> buckets.tables().contains(table.name()))));
+        Set<OutputTable> moved = listTablesInFurtherBuckets();
+        Set<OutputTable> resent =
+                Sets.filter(unchanged, table -> !table.lookup() && (isNewStream || moved.contains(table)));
         return new DeploymentPlan.Estimate(
                 formatNames(Sets.difference(unchanged, resent)),
                 formatNames(resent),
@@ -84,6 +81,18 @@ record ChangeScope(CompiledRules before, CompiledRules after, Set<String> collec
                 newBuckets,
                 scanBytes,
                 sendBytes);
+    }
+
+    /** Returns the tables of the queries that fill a prefix which they did not fill before, whether that prefix is new or not. */
+    private Set<OutputTable> listTablesInFurtherBuckets() {
+        Set<List<Object>> known = before.getPlan().sources().stream()
+                .map(source -> List.<Object>of(source.prefix(), source.query()))
+                .collect(Collectors.toSet());
+        return collections.stream()
+                .flatMap(collection -> after.streamSources(collection)
+                        .filter(source -> !known.contains(List.<Object>of(source.prefix(), source.query())))
+                        .map(source -> source.query().getTable(collection)))
+                .collect(Collectors.toSet());
     }
 
     private static Set<OutputTable> listTables(CompiledRules rules, Set<String> collections) {

@@ -3,7 +3,6 @@ package io.sentinelsync.control.migration;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sentinelsync.cluster.metadata.MetadataView;
-import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.StreamRules;
@@ -115,14 +114,14 @@ final class DeploymentMethods {
             // MigrationController does not switch a held rule set, and only the switch would end the hold.
             reason = "The staging of these rules cannot continue, because the rule set is held after a restore.";
         } else if (staging != null && isStaged) {
-            RulesHistory.HeldRules held = request.acceptRowLoss() ? null : state.getHeldRules();
+
             return new Decision(
                     new DeploymentPlan(
                             Method.STAGED,
                             "Version %d has these rules, and its staging continues."
                                     .formatted(staging.rules().version()),
                             null,
-                            held == null ? null : held.reason()),
+                            null),
                     staging.rules());
         } else if (state.active().listRules().size() >= MAX_REVISION_COUNT) {
             reason = "The stream has not completed its earlier changes in place.";

@@ -23,7 +23,8 @@ public interface DeploymentPlanner {
             StreamRules next = requireNonNull(rules);
             StreamRules.Staging staging = history.getStaging();
             if (staging != null && staging.rules().equals(next)) {
-                return acceptsRowLoss ? history.withStagingConfirmed() : history;
+                // The data can have been corrected since a hold, so the checks run again.
+                return acceptsRowLoss ? history.withStagingConfirmed() : history.withoutHeld();
             }
             if (plan.holdReason() != null) {
                 return history.withoutPendingDeployment()

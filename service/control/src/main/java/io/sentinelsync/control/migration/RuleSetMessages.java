@@ -214,6 +214,10 @@ public final class RuleSetMessages {
                     .formatted(newStaging.rules().version()));
         }
         if (!Objects.equals(previous.held(), next.held())) {
+            if (newStaging != null && newStaging.equals(oldStaging) && next.held() == null) {
+                sentences.add("Version %d is checked again."
+                        .formatted(newStaging.rules().version()));
+            }
             if (previous.held() != null
                     && oldStaging == null
                     && (newStaging == null

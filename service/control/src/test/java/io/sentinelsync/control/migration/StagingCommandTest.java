@@ -54,7 +54,7 @@ class StagingCommandTest {
         StreamId stagingId = getLatest().id();
         completeScan(List.of("Rows would be lost."));
         completeScan(List.of());
-        assertThat(deployRules("large", null, false).holdReason()).contains("Rows would be lost.");
+        assertThat(getState().getHeldRules().reason()).contains("Rows would be lost.");
 
         assertThat(applyAction("confirm"))
                 .contains("Accepted any loss of rows in version 2.")
@@ -62,6 +62,21 @@ class StagingCommandTest {
 
         assertThat(getLatest().id()).isEqualTo(stagingId);
         completeScan(List.of("Rows would be lost."));
+        assertThat(getState().active().rulesText()).contains("large");
+    }
+
+    @Test
+    void checksHeldRulesAgainWhenTheyAreDeployedAgain() {
+        StreamId stagingId = getLatest().id();
+        completeScan(List.of("Rows would be lost."));
+
+        assertThat(deployRules("large", null, false).message()).contains("is checked again");
+        completeScan(List.of("Other rows would be lost."));
+        assertThat(getState().getHeldRules().reason()).contains("Other rows");
+
+        deployRules("large", null, false);
+        assertThat(getLatest().id()).isEqualTo(stagingId);
+        completeScan(List.of());
         assertThat(getState().active().rulesText()).contains("large");
     }
 
