@@ -81,6 +81,20 @@ class ShardScenarioTest {
         }
     }
 
+    /** Each of 32 shards has 2,048 operation IDs between two sentinel events. */
+    @Test
+    void reachesCommonCheckpointAfterOneShardHasUsedUpItsOperationIds() {
+        group = simulation.addShardedStream(BOTH_OWNERS, 32);
+        simulation.awaitConvergence();
+
+        for (int count = 0; count < 2100; count++) {
+            source.putDocument(ORDERS, DOCUMENT_COUNT, 1 << FIRST_OWNER, false);
+        }
+
+        simulation.runUntil(group.checker::hasConverged);
+        assertThat(group.shards).allMatch(shard -> shard.getProgress().resnapshotCount() == 0);
+    }
+
     @Test
     void waitsForTheReloadOfACollectionThatOnlyAnotherShardHolds() {
         for (int id = 0; id < DOCUMENT_COUNT; id++) {

@@ -39,6 +39,7 @@ final class Sequencer {
     /** A request is repeated until it is answered, so those beyond the limit are only delayed. */
     private static final int MAX_UNANSWERED_REQUESTS = 100_000;
 
+    private final ShardId shardId;
     private final String ruleSet;
 
     /** Whether the log names each answered request. A later shard of a stream needs only prove which bumps it has answered. */
@@ -87,6 +88,7 @@ final class Sequencer {
             Predicate<String> servesBucket,
             Consumer<ObservedRequest> answerListener,
             Consumer<ObservedRequest> requestRepeater) {
+        this.shardId = shardId;
         this.ruleSet = ruleSet;
         listsRequests = shardId.getIndex() == 0;
         this.index = index;
@@ -459,9 +461,13 @@ final class Sequencer {
         addOperation(row.bucket(), Operation.Kind.REMOVE, row.rowKey().computeHash(), row.rowKey(), Bytes.EMPTY);
     }
 
-    /** The ID depends only on the source order, and exceeds every checkpoint ID so far (I5). */
+    /**
+     * The ID depends only on the source order, and exceeds every checkpoint ID so far (I5). It is congruent to the shard's index, so
+     * no two shards share one: of two versions of a row with equal IDs, an SDK shows whichever its own storage lists first.
+     */
     private long getNextOpId() {
-        return Math.max(lastOpId, CheckpointIds.fromCounter(highestCounter)) + 1;
+        long minOpId = Math.max(lastOpId, CheckpointIds.fromCounter(highestCounter)) + 1;
+        return minOpId + Math.floorMod(shardId.getIndex() - minOpId, shardId.getCount());
     }
 
     /**

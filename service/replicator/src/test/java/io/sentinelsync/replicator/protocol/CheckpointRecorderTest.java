@@ -78,7 +78,8 @@ class CheckpointRecorderTest {
     @Test
     void skipsCandidateAtWhichOperationIdsHaveOverflowed() {
         observeCandidates(1, 1);
-        List<Row> rows = IntStream.range(0, 70_000)
+        // Each of the four shards has 16,384 IDs between two sentinel events.
+        List<Row> rows = IntStream.range(0, 17_500)
                 .mapToObj(number -> new Row("bucket" + number, Bytes.EMPTY, Bytes.EMPTY, 0))
                 .toList();
         sequencer.applyChange(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.replicator.index.IndexRecords;
@@ -16,13 +17,13 @@ import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.stream.ObservedRequest;
 import io.sentinelsync.stream.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SequencerTest {
     private static final Stamp.CheckpointRequest REQUEST = new Stamp.CheckpointRequest("default", 1, 2);
@@ -209,33 +210,34 @@ class SequencerTest {
                 .containsExactly("second");
     }
 
+    /** Of two versions of a row, a client shows the one with the higher operation ID. */
     @Test
     void ordersDocumentsWithSameRowIdByTheirWritesInOneShard() {
-        assertLaterDocumentHasHigherOpId(sequencer);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Each stream shard numbers its own operations between two sentinel events.",
-            withExceptions = AssertionError.class)
-    void ordersDocumentsWithSameRowIdByTheirWritesAcrossShards() {
-        Sequencer otherShard = createSequencer();
-        otherShard.observeSentinel(new SentinelDocument(1, 10, 10, List.of(), List.of()));
-
-        assertLaterDocumentHasHigherOpId(otherShard);
-    }
-
-    /** Of two versions of a row, a client shows the one with the higher operation ID. {@code laterShard} owns the later document's bucket. */
-    private void assertLaterDocumentHasHigherOpId(Sequencer laterShard) {
-        sequencer.applyChange(createDocument("earliest", "first"));
         sequencer.applyChange(createDocument("earlier", "first"));
         long earlierOpId = sequencer.getLastOpId();
         List<Row> rows = List.of(createRow("second", "later"));
 
-        laterShard.applyChange(
+        sequencer.applyChange(
                 new EvaluatedDocument("orders", Bytes.fromUtf8("other key"), rows, IndexRecords.encodeRows(rows), 1));
 
-        assertThat(laterShard.getLastOpId()).isGreaterThan(earlierOpId);
+        assertThat(sequencer.getLastOpId()).isGreaterThan(earlierOpId);
+    }
+
+    /** Equal IDs would let two clients with the same buckets show different versions of a row. */
+    @Test
+    void givesNoTwoShardsTheSameOperationId() {
+        List<Long> opIds = new ArrayList<>();
+        for (int shardIndex = 0; shardIndex < 4; shardIndex++) {
+            Sequencer shard = createSequencer(ShardId.of(new StreamId(100), shardIndex, 4));
+            for (long counter = 10; counter < 12; counter++) {
+                shard.observeSentinel(new SentinelDocument(1, counter, counter, List.of(), List.of()));
+                shard.applyChange(createDocument("first of " + counter, "bucket"));
+                shard.applyChange(createDocument("second of " + counter, "bucket"));
+            }
+            shard.finishEntry(0, null).operations().forEach(operation -> opIds.add(operation.opId()));
+        }
+
+        assertThat(opIds).hasSize(16).doesNotHaveDuplicates();
     }
 
     private List<String> listResentBuckets(List<Row> previous, List<Row> current) {
@@ -262,9 +264,9 @@ class SequencerTest {
         return gate;
     }
 
-    private static Sequencer createSequencer() {
+    private static Sequencer createSequencer(ShardId shardId) {
         return new Sequencer(
-                new ShardId(100),
+                shardId,
                 "default",
                 StreamProgress.INITIAL,
                 new IndexOverlay(EMPTY_INDEX),
@@ -274,7 +276,7 @@ class SequencerTest {
     }
 
     private static int computeBucketChecksum(String... contents) {
-        Sequencer newSequencer = createSequencer();
+        Sequencer newSequencer = createSequencer(new ShardId(100));
         List.of(contents).forEach(content -> newSequencer.applyChange(createDocument(content, "bucket")));
         return newSequencer.finishEntry(0, null).operations().stream()
                 .mapToInt(Operation::checksum)
