@@ -24,7 +24,8 @@ tests the limit. These designs were rejected on paper:
 | Send the new marker's data before the checkpoint line | Data of a bucket that no checkpoint has listed, which PowerSync's service never sends |
 | List one old bucket until the new marker is stored | The checkpoint would name a bucket that the user may not read, at every migration |
 
-The last two close only the gap between two lines, and not the case of a cleared client.
+The last two close only the gap between two lines, and not the case of a cleared client. That gap is still open, and neither was built: each sends every
+migrating client a sequence of lines that no SDK has been tested with. `AdmissionTest.leavesClientABucketWhereverItsMoveToAnotherStreamEnds` is the expected failure.
 
 **Tests.** `AdmissionTest.withholdsLowerCheckpoint*`, `keepsEmptyMarkerUntilClientHasStoredItsFirstRow`. The tester's reproduction on real processes was run once after the fix, and passed.
 

@@ -19,6 +19,7 @@ import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DocumentEvaluationTest {
     private static final SyncRules ALL_FIELDS = compileRules(formatStream("SELECT * FROM t"));
@@ -188,6 +189,44 @@ class DocumentEvaluationTest {
         assertThatThrownBy(() -> evaluateRow(ALL_FIELDS, encodeDocument("{v:" + "[".repeat(21) + "]".repeat(21) + "}")))
                 .isInstanceOf(DocumentRejectedException.class)
                 .hasMessageContaining("depth limit");
+    }
+
+    /** Of two rows with one bucket, table and ID, only the later query's is sent. */
+    @Test
+    void exposesNoReplacedRowIfTheReplacingQueryFails() {
+        String[] queries = {
+            "SELECT _id AS id, salary FROM t",
+            "SELECT _id AS id, hex(uuid_blob(badge)) AS badge FROM t WHERE is_private = 1"
+        };
+
+        assertThat(listAcceptedRows(
+                        "{_id: 1, salary: 5, is_private: 1, badge: '00000000-0000-0000-0000-000000000000'}", queries))
+                .singleElement()
+                .matches(row -> !row.data().toUtf8().contains("salary"));
+        assertThat(listAcceptedRows("{_id: 1, salary: 5, is_private: 1, badge: 'no UUID'}", queries))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A failed query rejects the whole document; see journal/bugs/rules/bug-failed-query-removes-all-rows.md",
+            withExceptions = AssertionError.class)
+    void keepsRowOfAnotherTableIfOneQueryFails() {
+        assertThat(listAcceptedRows(
+                        "{_id: 1, badge: 'no UUID'}",
+                        "SELECT _id AS id FROM t",
+                        "SELECT _id AS id, hex(uuid_blob(badge)) AS badge FROM t AS badges"))
+                .map(BucketRow::table)
+                .containsExactly("t");
+    }
+
+    private static List<BucketRow> listAcceptedRows(String document, String... queries) {
+        try {
+            return compileRules(formatStream(queries)).evaluateDocument("t", encodeDocument(document));
+        } catch (DocumentRejectedException e) {
+            return List.of();
+        }
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the documents of these tests, the characters ~ and ^ stand for the invalid bytes E9 and E8. */
 class InvalidUtf8Test {
@@ -95,6 +96,27 @@ class InvalidUtf8Test {
 
         assertThat(listVisibleIds(fixture, "[\\'Caf\\\\n\\']")).containsExactly("1");
         assertThat(listVisibleIds(fixture, "[\\'Caf\\\\ud9e9\\']")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A blob becomes text with U+FFFD; see journal/bugs/rules/bug-blob-cast-merges-keys.md",
+            withExceptions = AssertionError.class)
+    void givesUserNoRowOfAnotherBlobKey() {
+        assertThat(listIdsOfBlobOwner("00000000-0000-0000-0000-0000000000e8")).isEmpty();
+    }
+
+    @Test
+    void givesUserTheRowsOfItsOwnBlobKey() {
+        assertThat(listIdsOfBlobOwner("00000000-0000-0000-0000-0000000000e9")).containsExactly("1");
+    }
+
+    /** The only document's owner is 15 zero bytes and E9. */
+    private static List<String> listIdsOfBlobOwner(String userId) {
+        var fixture = new RulesFixture(formatStream(
+                "SELECT _id AS id FROM t WHERE CAST(owner AS text) = CAST(uuid_blob(auth.user_id()) AS text)"));
+        fixture.insertDocuments("t", "{_id: 1, owner: {$binary: {base64: 'AAAAAAAAAAAAAAAAAAAA6Q==', subType: '00'}}}");
+        return listVisibleIds(fixture, userId);
     }
 
     @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which rules a token opens, and at which checkpoint a connecting client starts. */
 class AdmissionTest {
@@ -205,6 +206,25 @@ class AdmissionTest {
 
         simulation.publishCheckpoint();
         assertThat(ana.client.getWriteCheckpointId()).isGreaterThan(seenCheckpointId);
+    }
+
+    /** Without a bucket, the client would look new to another rule set, and could get a lower checkpoint. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The announcement deletes the old buckets; see journal/bugs/gateway/bug-lower-checkpoint-in-other-rule-set.md",
+            withExceptions = AssertionError.class)
+    void leavesClientABucketWhereverItsMoveToAnotherStreamEnds() {
+        connectClient();
+        simulation.publishCheckpoint();
+        ana.disconnect();
+        cluster.replaceStream(1);
+        ana.remainingLineCount = 1;
+
+        connectClient();
+        simulation.publishCheckpoint();
+
+        assertThat(ana.client.getStoredBucketNames()).isNotEmpty();
     }
 
     @Test

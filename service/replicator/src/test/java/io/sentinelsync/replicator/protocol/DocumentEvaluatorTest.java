@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DocumentEvaluatorTest {
     private static final Bytes LARGE_ROW = Bytes.wrap(new byte[15 << 20]);
@@ -46,13 +47,24 @@ class DocumentEvaluatorTest {
                 .isEqualTo(20_000);
     }
 
-    /** A limit: the locations of that many rows, and later their removals, do not fit in one log entry. */
     @Test
-    void rejectsSmallRowInOneBucketForEachAllowedArrayElement() {
-        EvaluatedDocument document = evaluateRows(1, createRows(100_000, Bytes.fromUtf8("{}")));
+    @ExpectedToFail(
+            value =
+                    "The locations of that many rows do not fit in one log entry; see journal/bugs/rules/bug-failed-query-removes-all-rows.md",
+            withExceptions = AssertionError.class)
+    void acceptsSmallRowInOneBucketForEachAllowedArrayElement() {
+        assertThat(evaluateRows(1, createRows(100_000, Bytes.fromUtf8("{}")))
+                        .rows()
+                        .size())
+                .isEqualTo(100_000);
+    }
+
+    @Test
+    void rejectsDocumentWhoseRowLocationsExceedLogEntry() {
+        EvaluatedDocument document = evaluateRows(1, createRows(400_000, Bytes.fromUtf8("{}")));
 
         assertThat(document.rows()).isEmpty();
-        assertThat(IndexRecords.decodeRejection(document.indexRecord())).contains("rowCount=100000", "too large");
+        assertThat(IndexRecords.decodeRejection(document.indexRecord())).contains("rowCount=400000", "too large");
     }
 
     @Test
