@@ -23,6 +23,16 @@
 
 A download then reads n² / 400,000 entries, as the sweeps of that bucket do. That is below the 16 n of the earlier lookahead up to about 6 million unswept operations.
 
+A download of an unswept bucket in which a tenth of the operations replace the oldest rows, in single runs on a busy machine:
+
+| Operations | CPU time before | After | Slowest page after | Superseded rows before | After |
+|---|---|---|---|---|---|
+| 250,000 | 690 ms | 361 ms | 121 ms | 25,000 | 0 |
+| 500,000 | 1,560 ms | 382 ms | 100 ms | 50,000 | 0 |
+| 1,000,000 | 1,185 ms | 1,553 ms | 193 ms | 100,000 | 0 |
+
+The page that starts a window scans the rest of the bucket, so tens of millions of unswept operations in one bucket could exceed a read's 5 s. The retry then finds the cached window.
+
 ## What remains: the IDs of removed rows
 
 A client that reports an old position gets the ID of each row that was removed since, back to `storage.resume_window`, and so can a new client after its first page.
