@@ -7,14 +7,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * Counts the response bytes of a process that sockets have not accepted yet. Thread-safe.
  *
  * <p>Invariant: no checkpoint's lines start once {@code maxBytes} and a reserve of a quarter of it are used, whatever the number of
- * connections. Each rule set actor can exceed that by one write. Downloads that a confirmation awaits get only half of the
- * reserve, because after an outage every client has one, and small confirmations must still pass.
+ * connections. Each rule set actor can exceed that by one write. The larger a checkpoint grows, the less of the reserve it gets,
+ * because after an outage every client's confirmation awaits a download, and smaller ones must still pass.
  */
 public final class SendBudget {
     private static final int MIN_PAGE_BYTES = 16 * 1024;
     private static final int MAX_PAGE_BYTES = 384 * 1024;
 
-    /** Lines up to this size can use the reserve, so that a small page is not read again. */
+    /** Lines up to this size can use a part of the reserve, so that a small page is not read again. */
     private static final int MAX_SMALL_BYTES = 64 * 1024;
 
     private static final int MIN_LARGE_BYTES = 1 << 20;
@@ -55,10 +55,11 @@ public final class SendBudget {
         if (isLarge(byteCount) && isLargeShareExhausted()) {
             return false;
         }
-        if (isConfirmation && earlierBytes + byteCount <= MAX_SMALL_BYTES) {
-            return allowsTransfer(true);
+        if (isConfirmation) {
+            double share = Math.min(1, (double) MAX_SMALL_BYTES / (earlierBytes + byteCount));
+            return isBelowLimit((long) (share * (double) maxBytes / 4));
         }
-        return isBelowLimit(isConfirmation || byteCount <= MAX_SMALL_BYTES ? maxBytes / 8 : 0);
+        return isBelowLimit(byteCount <= MAX_SMALL_BYTES ? maxBytes / 16 : 0);
     }
 
     private boolean isBelowLimit(long reserveBytes) {

@@ -24,14 +24,26 @@ class SendBudgetTest {
         assertThat(ana.client.getRows()).hasSize(1);
     }
 
+    /** Slow downloads of large rows keep the budget at the highest use that they can reach. */
     @Test
-    void keepsHalfOfTheReserveFromDownloadThatConfirmationAwaits() {
+    void confirmsLargeEditWhileLargerDownloadsThatConfirmationsAwaitFillTheirLimit() {
+        while (simulation.sendBudget.allowsLines(800_000, 0, true)) {
+            simulation.sendBudget.addBytes(1_000);
+        }
+
+        confirmJobs(1, 100_000);
+
+        assertThat(ana.client.getRows()).hasSize(1);
+    }
+
+    @Test
+    void keepsMostOfTheReserveFromDownloadThatConfirmationAwaits() {
         simulation.sendBudget.addBytes(MAX_BYTES + MAX_BYTES / 8);
 
         confirmJobs(100, 10_000);
-        assertThat(ana.client.getOperationCount()).isLessThan(10);
+        assertThat(ana.client.getOperationCount()).isLessThan(20);
 
-        simulation.sendBudget.addBytes(-1);
+        simulation.sendBudget.addBytes(-MAX_BYTES / 8);
         simulation.advanceTime(60_000);
         assertThat(ana.client.getRows()).hasSize(100);
     }
