@@ -12,7 +12,7 @@ local PROBES_PER_NODE = PROBE_TIMEOUT_MS // PROBE_INTERVAL_MS
 
 -- HAProxy counts two file descriptors for a connection. A probe has three: both ends of PROBE_SOCKET, and one to its node.
 local PROBE_CONNECTIONS_PER_NODE = PROBES_PER_NODE * 3 // 2
--- Streams can take this share of the clients' connections. At the peak, the rest holds a minute of checkpoint requests.
+-- Streams can take this share of the clients' connections. The rest is for checkpoint requests.
 local STREAM_SHARE = 0.9
 
 -- Silence is counted in polls, so that a pause of HAProxy itself does not count.

@@ -15,6 +15,9 @@ Excess clients were not refused either: their streams took the last connections,
 | A Lua sample fetch in `tcp-request connection` | Not tried: such a fetch needs a stream, which a new connection lacks. A probe therefore sets two variables of the process |
 | `%ts` to recognize a local failure | It was `--` in the header, because HAProxy sets it after the response |
 
+A second model tester then filled the requests' share with idle keep-alive connections: 400 edits took a median of 54 s. A response now closes its connection while the clients have more than the streams' share.
+`timeout http-keep-alive 1s` also worked, but costs a TLS handshake for most requests at any load.
+
 **Test.** `LoadBalancerLimitIT`. Both tests failed with the earlier files.
 
 **Cost.** A fleet needs 2.25 instead of 2 descriptors for each client. A node that fails while HAProxy lacks sockets is noticed later.

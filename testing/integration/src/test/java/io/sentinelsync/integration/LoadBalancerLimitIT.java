@@ -53,7 +53,10 @@ class LoadBalancerLimitIT {
             statusLines.add(sendRequest("/sync/stream"));
         }
         assertThat(statusLines).startsWith("HTTP/1.1 200 OK").endsWith("HTTP/1.1 503 Service Unavailable");
-        assertThat(sendRequest("/write-checkpoint2.json")).isEqualTo("HTTP/1.1 200 OK");
+        // No client closes its connection, and the requests outnumber their share.
+        for (int index = 0; index < DESCRIPTOR_LIMIT / 4; index++) {
+            assertThat(sendRequest("/write-checkpoint2.json")).isEqualTo("HTTP/1.1 200 OK");
+        }
 
         for (int index = 0; index < DESCRIPTOR_LIMIT / 4; index++) {
             openSocket();
