@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +39,11 @@ class RollingUpgradeIT {
         upgradeWithoutViolationOrResnapshot(previous, UnaryOperator.identity());
     }
 
-    @Test
-    void upgradesOnMongoDb() throws Exception {
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_0_5", "VERSION_0_6"})
+    void upgradesOnMongoDb(Release previous) throws Exception {
         try (MongoServer mongo = MongoServer.startReplicaSet(Files.createDirectory(directory.resolve("mongo")))) {
-            upgradeWithoutViolationOrResnapshot(
-                    Release.VERSION_0_6, settings -> settings.setMongoSource(mongo.getUri(), "bench"));
+            upgradeWithoutViolationOrResnapshot(previous, settings -> settings.setMongoSource(mongo.getUri(), "bench"));
         }
     }
 
