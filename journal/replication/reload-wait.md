@@ -1,5 +1,7 @@
 # A drop can be the start of a reload
 
+This is the design of release 0.6. [One timer](reload-timer.md) has replaced its rules.
+
 **Problem.** A model tester ran `mongorestore --drop` of four collections, and a client fell from 100 rows to 4. Each checkpoint was a real state of the source, because the tool drops the
 sentinel last, and until then its events equal those of an application that reloads a collection. A nightly import does the same to clients, and they then download every row again.
 

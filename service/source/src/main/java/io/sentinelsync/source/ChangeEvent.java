@@ -49,6 +49,13 @@ public sealed interface ChangeEvent {
      * @param collections those that changed, which are two for a rename; empty if the whole database did
      */
     record Discontinuity(String reason, List<String> collections) implements ChangeEvent {
+        /** The reason of a drop has this part of the source's event. It is a format, because spools store the reason and send it between releases. */
+        public static final String DROP_MARKER = "\"operationType\": \"drop\"";
+
+        public boolean isDrop() {
+            return collections.size() == 1 && reason.contains(DROP_MARKER);
+        }
+
         /** Returns whether the event concerns the whole database or the sentinel, so that no position survives it. */
         public boolean endsCursor() {
             return collections.isEmpty() || collections.contains(SentinelStore.COLLECTION);

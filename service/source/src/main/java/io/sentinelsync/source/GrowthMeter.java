@@ -13,7 +13,7 @@ public final class GrowthMeter {
     public static final Duration WINDOW = Duration.ofSeconds(3);
 
     /** Slow samples overstate a rate by up to a factor of 3, and an application's own rate varies too. */
-    public static final int MIN_LOAD_FACTOR = 4;
+    private static final int MIN_LOAD_FACTOR = 4;
 
     private record Sample(long count, long endNanos) {}
 
@@ -35,12 +35,6 @@ public final class GrowthMeter {
         spanNanos = Math.max(0, startNanos - base.endNanos());
     }
 
-    public void clearSamples() {
-        samples.clear();
-        gain = 0;
-        spanNanos = 0;
-    }
-
     /** Returns whether the samples cover {@link #WINDOW}. Until then, slow growth does not show that a load has ended. */
     public boolean hasFullWindow() {
         return spanNanos >= WINDOW.toNanos();
@@ -48,16 +42,6 @@ public final class GrowthMeter {
 
     /** Returns whether the count has risen clearly faster than {@code usualPerSecond}, over at least a whole window. */
     public boolean showsLoad(double usualPerSecond) {
-        return isLoad(gain, spanNanos, usualPerSecond);
-    }
-
-    /** Like {@link #showsLoad}, for a {@code gain} within {@code spanNanos} that no samples cover. */
-    public static boolean isLoad(long gain, long spanNanos, double usualPerSecond) {
         return gain > MIN_LOAD_FACTOR * usualPerSecond * Math.max(spanNanos, WINDOW.toNanos()) / 1e9;
-    }
-
-    /** Returns 0 until there are two samples. */
-    public double getGainPerSecond() {
-        return spanNanos == 0 ? 0 : gain * 1e9 / spanNanos;
     }
 }

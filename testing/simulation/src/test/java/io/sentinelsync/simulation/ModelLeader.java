@@ -460,7 +460,7 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     private static StreamEvent replaceScope(StreamEvent event) {
         return event instanceof StreamEvent.Discontinuity discontinuity
                         && !discontinuity.collections().isEmpty()
-                ? new StreamEvent.Discontinuity(discontinuity.reason(), List.of("other"), false)
+                ? new StreamEvent.Discontinuity(discontinuity.reason(), List.of("other"), false, false)
                 : event;
     }
 

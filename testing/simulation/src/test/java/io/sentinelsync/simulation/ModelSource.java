@@ -260,8 +260,8 @@ final class ModelSource {
         }
         commit.collections = collections;
         List<String> names = target == null ? List.of(collection) : List.of(collection, target);
-        commit.dataEvent =
-                isReported ? new ChangeEvent.Discontinuity("A collection was dropped or renamed.", names) : null;
+        String reason = target == null ? ChangeEvent.Discontinuity.DROP_MARKER : "A collection was renamed.";
+        commit.dataEvent = isReported ? new ChangeEvent.Discontinuity(reason, names) : null;
     }
 
     /** Creates {@code collection} with one document and no event, as a rename from outside the rules does. */
@@ -275,6 +275,13 @@ final class ModelSource {
         Commit commit = appendCommit();
         commit.collections = new TreeMap<>(commit.collections);
         commit.collections.put(collection, earlier.collections.get(collection));
+    }
+
+    /** Creates an empty collection with {@code identity} and no event, as {@code mongorestore --preserveUUID} does. */
+    void createCollection(String collection, String identity) {
+        Commit commit = appendCommit();
+        commit.collections = new TreeMap<>(commit.collections);
+        commit.collections.put(collection, new StoredCollection(identity, new TreeMap<>()));
     }
 
     /** Removes every document of {@code collection} with no event, and keeps its identity. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.Reason;
-import io.sentinelsync.source.GrowthMeter;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +29,9 @@ class ReloadTest extends ScenarioTestBase {
 
     /** The wait for a load that does not come, a poll interval, and the scan. */
     private static final Duration MAX_DROP_DELAY = Duration.ofSeconds(7);
+
+    /** The bound of a slow load, and the time that the source's stalls and the scan can add. */
+    private static final Duration MAX_SLOW_DELAY = Duration.ofSeconds(40);
 
     private final boolean reportsDrops;
 
@@ -156,58 +158,11 @@ class ReloadTest extends ScenarioTestBase {
 
         dropCollection(ORDERS);
         if (changesLeader) {
+            loop.runFor(Duration.ofSeconds(20));
             changeLeader();
         }
 
-        assertAnsweredWithin(MAX_DROP_DELAY);
-    }
-
-    @Test
-    void endsWaitOnceIdleApplicationHasRefilledCollection() {
-        dropCollection(ORDERS);
-        insertRepeatedly(FIRST_OWNER);
-
-        assertAnsweredWithin(LOAD_INTERVAL.multipliedBy(2 * DOCUMENT_COUNT).plus(MAX_DROP_DELAY));
-    }
-
-    @Test
-    void endsWaitWhenApplicationResumesRightAfterReload() {
-        dropCollection(ORDERS);
-        simulation.runUntil(() -> findWait() != null);
-        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
-        insertRepeatedly(UNSELECTED_OWNER);
-
-        assertWaitEndsAfterOneWindow();
-        assertThat(countRemovals()).isZero();
-    }
-
-    /** Five keys are too few for the tolerance of an incomplete reload, so each one must be counted. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void countsEveryRestoredKey(boolean changesLeader) {
-        IntStream.range(5, DOCUMENT_COUNT).forEach(id -> source.deleteDocument(ORDERS, id));
-        settleStream();
-
-        dropCollection(ORDERS);
-        loadOrders(0, 2, FIRST_OWNER);
-        insertRepeatedly(UNSELECTED_OWNER);
-        loop.runFor(Duration.ofSeconds(2));
-        loadOrders(2, 3, FIRST_OWNER);
-        if (changesLeader) {
-            changeLeader();
-        }
-
-        assertAnsweredWithin(MAX_DROP_DELAY);
-    }
-
-    @Test
-    void endsWaitWhenApplicationResumesAfterReloadThatLacksSomeKeys() {
-        dropCollection(ORDERS);
-        loadOrders(0, DOCUMENT_COUNT - 5, FIRST_OWNER);
-        insertRepeatedly(UNSELECTED_OWNER);
-
-        assertAnsweredWithin(LOAD_INTERVAL.multipliedBy(DOCUMENT_COUNT).plus(MAX_DROP_DELAY));
-        assertThat(countRemovals()).isEqualTo(5);
+        assertAnsweredWithin(MAX_SLOW_DELAY.minusSeconds(changesLeader ? 20 : 0));
     }
 
     @ParameterizedTest
@@ -224,36 +179,90 @@ class ReloadTest extends ScenarioTestBase {
         dropCollection(ORDERS);
         putDocuments(ORDERS, 0, 20);
         loadOrders(20, DOCUMENT_COUNT - 20, FIRST_OWNER);
-        insertRepeatedly(UNSELECTED_OWNER);
 
         assertWaitEndsAfterOneWindow();
         assertThat(countRemovals()).isZero();
     }
 
-    @Test
-    void boundsWaitWhenOneCollectionIsReloadedForever() {
-        for (int count = 0; count < 6 && !hasCompletedSnapshot(); count++) {
-            dropCollection(ORDERS);
-            loadOrders(0, 50, FIRST_OWNER);
+    /** Each job's collection has inserts until its drop, and exists for too short a time for most polls. */
+    @ParameterizedTest(name = "reusesName={0}, periodMillis={1}")
+    @CsvSource({"false, 1500", "true, 2500", "true, 4000"})
+    void answersEveryRequestWithinBoundWhileJobsKeepDropping(boolean reusesName, int periodMillis) {
+        var isRunning = new AtomicBoolean(true);
+        runJobs(reusesName, Duration.ofMillis(periodMillis), 0, isRunning);
+
+        for (int count = 0; count < 3; count++) {
+            loop.runFor(Duration.ofSeconds(5));
+            assertAnsweredWithin(MAX_SLOW_DELAY.plusSeconds(10));
         }
 
-        assertThat(hasCompletedSnapshot()).isTrue();
+        isRunning.set(false);
+        simulation.awaitConvergence();
     }
 
     @Test
-    void boundsWaitWhenCollectionsAreDroppedInTurn() {
-        List<String> collections =
-                IntStream.range(0, 8).mapToObj(index -> "log_" + index).toList();
-        collections.forEach(collection -> source.putDocument(collection, 0, FIRST_OWNER, false));
-        settleStream();
+    void waitsForFastLoadBeyondBoundAndForSlowRestAfterIt() {
+        simulation.fetchBytes = 1 << 20;
+        dropCollection(ORDERS);
+        loadFast(Duration.ofSeconds(45));
+        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
 
-        for (String collection : collections) {
-            dropCollection(collection);
-            loop.runFor(Duration.ofSeconds(2));
-        }
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
+    void waitsForLoadThatKeepsIdentityIfDropHasEvent() {
+        String identity = source.getLastCommit().collections.get(ORDERS).identity();
+        source.moveCollection(ORDERS, null, true);
+        source.createCollection(ORDERS, identity);
+        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    /** The source's count includes the documents of a transaction whose events have yet to come. */
+    @Test
+    void waitsForLoadInOneTransaction() {
+        source.rangeDocumentCount = 5000;
+        dropCollection(ORDERS);
+        source.createCollection(ORDERS, "loaded");
+        loop.runFor(Duration.ofMillis(2500));
+        putDocuments(ORDERS, 0, DOCUMENT_COUNT);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
+    void countsNoOutageOfSourceAsPauseOfLoad() {
+        dropCollection(ORDERS);
+        loadOrders(0, 50, FIRST_OWNER);
+        source.outageCount++;
+        loop.runFor(Duration.ofSeconds(4));
+        source.outageCount--;
+        loop.runFor(Duration.ofMillis(1500));
+        loadOrders(50, 50, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
+    void waitsForLoadOfUnselectedDocumentsAfterLosingPosition() {
+        AtomicBoolean isInserting = replaceOrdersWhilePositionIsLost();
+        loop.runFor(Duration.ofSeconds(20));
+        isInserting.set(false);
+        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
+
+        assertConvergesWithoutRemovals();
+    }
+
+    @Test
+    void boundsWaitForBusyApplicationAfterSourceHasMoved() {
+        simulation.fetchBytes = 1 << 20;
+        replaceOrdersWhilePositionIsLost();
+
+        loadFast(MAX_SLOW_DELAY);
 
         assertThat(stream.events).extracting(Reason::code).contains(ReplicatorError.RELOAD_WAIT_ENDED.name());
-        assertThat(hasCompletedSnapshot()).isTrue();
     }
 
     @ParameterizedTest
@@ -291,7 +300,7 @@ class ReloadTest extends ScenarioTestBase {
     }
 
     @Test
-    void endsWaitOnRequestAndWaitsAgainAfterNextCheckpoint() {
+    void endsWaitOnRequestAndWaitsAgainLater() {
         assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
                 .isFalse();
         dropCollection(ORDERS);
@@ -329,29 +338,19 @@ class ReloadTest extends ScenarioTestBase {
         assertThat(loop.runUntil(() -> findWait() != null, MAX_DROP_DELAY)).isTrue();
     }
 
-    /** A limit: a stream that missed the drop cannot tell this load from the usual inserts of a source that has moved. */
     @Test
-    void doesNotWaitForLoadOfUnselectedDocumentsAfterLosingPosition() {
-        source.rangeDocumentCount = 5000;
-        stream.getLeader().crashLeader();
-        dropCollection(ORDERS);
-        insertRepeatedly(UNSELECTED_OWNER);
-        source.invalidateTokens();
-
-        stream.electLeader();
-        loop.runFor(Duration.ofSeconds(20));
-
-        assertThat(countRemovals()).isEqualTo(DOCUMENT_COUNT);
-    }
-
-    @Test
-    void scansAtOnceAfterRenameOverCollection() {
+    void scansAtOnceAfterReportedRenameOverCollection() {
         IntStream.range(0, 10).forEach(id -> source.putDocument("staging", id, UNSELECTED_OWNER, false));
         settleStream();
 
         moveCollection("staging", ORDERS);
 
-        assertResnapshotsWithoutWait();
+        if (reportsDrops) {
+            assertResnapshotsWithoutWait();
+        } else {
+            // A listing cannot tell the rename from a drop and a load.
+            assertAnsweredWithin(MAX_DROP_DELAY);
+        }
     }
 
     @Test
@@ -371,6 +370,39 @@ class ReloadTest extends ScenarioTestBase {
         assertResnapshotsWithoutWait();
     }
 
+    private AtomicBoolean replaceOrdersWhilePositionIsLost() {
+        source.rangeDocumentCount = 5000;
+        stream.getLeader().crashLeader();
+        dropCollection(ORDERS);
+        AtomicBoolean isInserting = insertRepeatedly(UNSELECTED_OWNER);
+        source.invalidateTokens();
+        stream.electLeader();
+        return isInserting;
+    }
+
+    /** Inserts 1,200 documents a second. The source has few keys, so it reuses one. */
+    private void loadFast(Duration duration) {
+        for (long step = 0; step < duration.toMillis() / 100; step++) {
+            for (int count = 0; count < 120; count++) {
+                source.deleteDocument(ORDERS, DOCUMENT_COUNT + 1);
+                source.putDocument(ORDERS, DOCUMENT_COUNT + 1, UNSELECTED_OWNER, false);
+            }
+            loop.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    private void runJobs(boolean reusesName, Duration period, int jobIndex, AtomicBoolean isRunning) {
+        String collection = reusesName ? "job" : "job" + jobIndex;
+        putDocuments(collection, 0, 1);
+        loop.scheduleTask(period, () -> {
+            putDocuments(collection, 1, 30);
+            dropCollection(collection);
+            if (isRunning.get()) {
+                runJobs(reusesName, period, jobIndex + 1, isRunning);
+            }
+        });
+    }
+
     private void assertResnapshotsWithoutWait() {
         simulation.runUntil(() -> stream.getProgress().state() == StreamState.RESNAPSHOTTING);
         assertThat(loop.runUntil(
@@ -382,7 +414,7 @@ class ReloadTest extends ScenarioTestBase {
     }
 
     private void assertWaitEndsAfterOneWindow() {
-        assertThat(loop.runUntil(() -> findWait() == null, GrowthMeter.WINDOW.plusSeconds(1)))
+        assertThat(loop.runUntil(() -> findWait() == null, Duration.ofSeconds(5)))
                 .as("the wait has ended")
                 .isTrue();
         assertAnsweredWithin(MAX_DROP_DELAY);
@@ -400,10 +432,10 @@ class ReloadTest extends ScenarioTestBase {
         assertThat(countRemovals()).isZero();
     }
 
-    /** Also lets the measured insert rates return to the minimum. */
+    /** Also lets the timer of an earlier wait be reset. */
     private void settleStream() {
         simulation.awaitConvergence();
-        loop.runFor(Duration.ofSeconds(6));
+        loop.runFor(Duration.ofSeconds(11));
     }
 
     private long countRemovals() {

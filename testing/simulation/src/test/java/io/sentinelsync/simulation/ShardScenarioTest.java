@@ -115,7 +115,7 @@ class ShardScenarioTest {
     }
 
     @Test
-    void addsTheRestoredKeysOfAllShardsWhenTheInsertRateShowsNoLoad() {
+    void waitsInAllShardsForALoadAtTheApplicationsUsualRate() {
         for (int id = 0; id < 80; id++) {
             source.putDocument(ORDERS, id, 1 << id % 2, false);
         }
@@ -126,7 +126,6 @@ class ShardScenarioTest {
         }
         source.moveCollection(ORDERS, null, true);
 
-        // The stream restores 12.5 keys a second, and each of two shards fewer than the 8 of a load.
         for (int id = 0; id < 76; id++) {
             source.putDocument(ORDERS, id, 1 << id % 2, false);
             loop.runFor(Duration.ofMillis(80));
@@ -135,6 +134,29 @@ class ShardScenarioTest {
         assertThat(getShard(FIRST_OWNER).getLeader().protocol.findReloadWait()).isNotNull();
         assertThat(getShard(SECOND_OWNER).getLeader().protocol.findReloadWait()).isNotNull();
         assertWaitsEnd();
+    }
+
+    @ParameterizedTest(name = "dropsInTurn={0}")
+    @ValueSource(booleans = {false, true})
+    void answersWithinBoundWhileJobKeepsInsertingAfterDrops(boolean dropsInTurn) {
+        source.hasSilentChanges = false;
+        List<String> collections = List.of(ORDERS, PARTS);
+        source.putDocument(PARTS, 0, 1 << SECOND_OWNER, false);
+        startStreamThatWaitsForReloads();
+        long checkpointId = 0;
+
+        for (int step = 0; step < 22; step++) {
+            int owner = dropsInTurn ? step % 2 : 0;
+            if (dropsInTurn || step == 0) {
+                source.moveCollection(collections.get(owner), null, true);
+            }
+            source.putDocument(collections.get(owner), step, 1 << owner, false);
+            loop.runFor(Duration.ofSeconds(2));
+            checkpointId = step == 1 ? group.checker.getCheckpointId() : checkpointId;
+        }
+
+        assertThat(group.checker.getCheckpointId()).isGreaterThan(checkpointId);
+        simulation.awaitConvergence();
     }
 
     private void startStreamThatWaitsForReloads() {

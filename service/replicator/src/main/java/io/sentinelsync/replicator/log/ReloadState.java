@@ -16,11 +16,10 @@ import java.util.Set;
  * What a new leader needs to continue the wait for a reload. It is a value in the document index, so it commits with the
  * {@link ScanPlan} that lacks the postponed collections. It needs feature level 6.
  *
- * @param insertRates the application's usual inserts per second, by collection
- * @param dropCounts how often each collection has been dropped since the last checkpoint
- * @param waitMillis how long the stream has waited since the last checkpoint
- * @param idleMillis the part of {@code waitMillis} since a load was last seen
- * @param isEnded whether the stream waits for no further drop until its next checkpoint
+ * @param insertRates only release 0.6 writes and reads these, as it does {@code dropCounts}
+ * @param waitMillis how long the stream has waited since its timer was reset
+ * @param idleMillis the part of {@code waitMillis} without a fast load
+ * @param isEnded whether the stream waits for no further drop until its timer is reset
  */
 public record ReloadState(
         Map<String, Long> insertRates,
@@ -35,20 +34,19 @@ public record ReloadState(
     public enum Phase {
         /** The collection must be scanned again, and no poll has shown yet whether it was dropped. */
         UNLISTED,
-        /** It has another identity, which a rename or a drop can have given it. */
+        /** It had another identity after the stream missed events, so the source can also have moved. */
         REPLACED,
-        /** It is absent. */
+        /** It was dropped, or replaced without an event. */
         DROPPED,
-        /** It exists again after a drop. */
+        /** Release 0.6 writes this for a dropped collection that exists again. */
         RECREATED
     }
 
     /**
      * A collection that the stream does not scan yet.
      *
-     * @param identity the last one that a poll has listed
-     * @param loadedCount the documents with rows that were inserted since the drop
-     * @param restoredCount the inserts since the drop whose keys the index has
+     * @param identity the one that the stream had recorded, or an empty string
+     * @param loadedCount only release 0.6 writes and reads it, as it does {@code restoredCount}
      */
     public record PostponedScan(
             String collection, Phase phase, String identity, long loadedCount, long restoredCount) {}

@@ -17,7 +17,6 @@ import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +59,7 @@ final class CatalogMonitor {
 
     CatalogMonitor(
             ReplicatorSettings settings,
+            int shardCount,
             IndexReader appliedIndex,
             IndexOverlay index,
             Sequencer sequencer,
@@ -81,7 +81,8 @@ final class CatalogMonitor {
         outdatedRejections = new OutdatedRejections(appliedIndex);
         truncations = new TruncationDetector(appliedIndex, index, sequencer, barriers, effects);
         answers = new AnswerGate(index, sequencer, barriers, catalog, ranges, chunks, effects, stallTimeoutNanos);
-        reloads = new ReloadWait(settings, ReloadState.readFrom(appliedIndex), index, sequencer, barriers, effects);
+        reloads = new ReloadWait(
+                settings, shardCount, ReloadState.readFrom(appliedIndex), index, sequencer, barriers, effects);
     }
 
     /** Call it before a rescan of {@code scope} that a drop can have caused. The next poll shows whether one has. */
@@ -89,18 +90,19 @@ final class CatalogMonitor {
         reloads.postponeScans(Maps.filterKeys(catalog.getIdentities(), scope::contains));
     }
 
-    /** Reports an event that names {@code collections}, after their rescan has begun. */
-    void observeDiscontinuity(List<String> collections, long nowNanos) {
-        if (findRenameTarget(collections).filter(reloads::releaseCollection).isPresent()) {
+    /** Reports an event that names collections, after their rescan has begun. */
+    void observeDiscontinuity(StreamEvent.Discontinuity event, long nowNanos) {
+        if (event.isDrop()) {
+            reloads.observeDrop(event.collections().get(0));
+        } else if (isRename(event)
+                && reloads.releaseCollection(event.collections().get(1))) {
             restartPoll(nowNanos);
         }
     }
 
-    /** On a source that reports every change, only a rename's event names two {@code collections}, and its target is the second. */
-    Optional<String> findRenameTarget(List<String> collections) {
-        return !pollHealth.hasSilentChanges() && collections.size() == 2
-                ? Optional.of(collections.get(1))
-                : Optional.empty();
+    /** On a source that reports every change, only a rename's event names two collections, and its target is the second. */
+    private boolean isRename(StreamEvent.Discontinuity event) {
+        return !pollHealth.hasSilentChanges() && event.collections().size() == 2;
     }
 
     boolean endReloadWait(long nowNanos) {
@@ -116,9 +118,8 @@ final class CatalogMonitor {
         return reloads.findReason();
     }
 
-    OptionalInt exchangeLoadScores(int otherShardsScore) {
-        reloads.observeOtherScores(otherShardsScore);
-        return reloads.findLoadScore();
+    void observeRetainedCheckpoint(long checkpointId) {
+        reloads.observeRetainedCheckpoint(checkpointId);
     }
 
     /** Reports that the scanner has cleared the identities of some collections, so that the next poll plans their scans. */
@@ -226,7 +227,6 @@ final class CatalogMonitor {
                 || (catalog.hasIdentity(collection)
                         && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null))) {
             markReplaced(collection);
-            reloads.observeRepeatedInsert(collection);
         }
     }
 
@@ -285,7 +285,7 @@ final class CatalogMonitor {
             pollHealth.recordRequest(nowNanos);
             effects.pollCollections(
                     lastPollId,
-                    Set.copyOf(Sets.union(catalog.getIdentities().keySet(), reloads.observePollRequest(nowNanos))));
+                    Set.copyOf(Sets.union(catalog.getIdentities().keySet(), reloads.listDroppedCollections())));
         }
         if (pollHealth.hasReply() && pollHealth.hasSilentChanges()) {
             answers.startCheckIfDue(lastSentinel, nowNanos);
@@ -313,7 +313,7 @@ final class CatalogMonitor {
             // The collection has its name back.
             isReplacementSuspected = false;
         }
-        reloads.observePoll(poll, catalog.getIdentities().keySet());
+        reloads.observePoll(poll);
         List<PendingRange> added = catalog.applyPoll(poll, reloads.getCollections());
         if (added.isEmpty() && isIdle() && effects.hasFeatureLevel6()) {
             added = outdatedRejections.listNextRanges(catalog.getIdentities().keySet());

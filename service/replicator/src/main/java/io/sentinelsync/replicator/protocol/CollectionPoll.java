@@ -20,12 +20,4 @@ public record CollectionPoll(
         List<CollectionInfo> collections,
         List<ScanPlan.PendingRange> ranges,
         boolean hasSilentChanges,
-        @Nullable SourceException postImageTimeout) {
-    /** Returns 0 for a collection without {@link #ranges}. */
-    long estimateDocumentCount(String collection) {
-        return ranges.stream()
-                .filter(range -> range.collection().equals(collection))
-                .mapToLong(ScanPlan.PendingRange::estimatedDocumentCount)
-                .sum();
-    }
-}
+        @Nullable SourceException postImageTimeout) {}

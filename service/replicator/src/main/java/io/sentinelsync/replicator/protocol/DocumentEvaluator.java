@@ -154,7 +154,8 @@ public final class DocumentEvaluator {
                 evaluated.add(new StreamEvent.Discontinuity(
                         discontinuity.reason(),
                         discontinuity.endsCursor() ? List.of() : discontinuity.collections(),
-                        discontinuity.collections().contains(SentinelStore.COLLECTION)));
+                        discontinuity.collections().contains(SentinelStore.COLLECTION),
+                        discontinuity.isDrop()));
             } else {
                 evaluated.add(new StreamEvent.Reopened());
             }

@@ -84,7 +84,7 @@ final class SnapshotScanner {
                 || ranges.getCount() < plan.ranges().size();
         chunks = new ChunkScheduler(ranges, index, barriers, effects, readFailures);
         monitor = new CatalogMonitor(
-                settings, appliedIndex, index, sequencer, barriers, catalog, ranges, chunks, effects);
+                settings, shardCount, appliedIndex, index, sequencer, barriers, catalog, ranges, chunks, effects);
         staged = new StagedScanner(
                 settings, layout, shardCount, appliedIndex, index, sequencer, barriers, monitor, chunks, effects);
         reason = plan.reason();

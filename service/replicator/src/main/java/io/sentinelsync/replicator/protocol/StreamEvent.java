@@ -27,8 +27,10 @@ public sealed interface StreamEvent
      *
      * @param collections those that changed; empty if the stream's position is lost too
      * @param removesSentinel whether the sentinel's collection was dropped or renamed
+     * @param isDrop whether the event is the drop of its one collection
      */
-    record Discontinuity(String reason, List<String> collections, boolean removesSentinel) implements StreamEvent {
+    record Discontinuity(String reason, List<String> collections, boolean removesSentinel, boolean isDrop)
+            implements StreamEvent {
         /** Returns what the event adds to the position's digest. The wording of {@code reason} can differ by release. */
         long computeHash() {
             return new BinaryWriter().writeStrings(collections).toBytes().computeHash();

@@ -28,7 +28,6 @@ import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -310,11 +309,6 @@ public final class StreamProtocol {
         return monitor.findReloadWait();
     }
 
-    /** Reports the sum of the other shards' load scores, and returns this shard's unless that is undecided; see {@link ReloadWait}. */
-    public OptionalInt exchangeLoadScores(int otherShardsScore) {
-        return monitor.exchangeLoadScores(otherShardsScore);
-    }
-
     /** Changes the rules in place, unless {@code change} is already requested or logged. */
     public void requestRulesChange(RulesChange change) {
         snapshots.requestRulesChange(change);
@@ -333,6 +327,7 @@ public final class StreamProtocol {
     /** Lets this shard delete the records of the checkpoints below {@code checkpointId}. */
     public void observeRetainedCheckpoint(long checkpointId) {
         recorder.observeRetainedCheckpoint(checkpointId);
+        monitor.observeRetainedCheckpoint(checkpointId);
     }
 
     /** Must be the first call if the caller's rules have another {@code revision} than the one that the log names. */
@@ -512,7 +507,7 @@ public final class StreamProtocol {
                     staged.observeReplacement(event.collections());
                 } else {
                     snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
-                    monitor.observeDiscontinuity(event.collections(), nowNanos);
+                    monitor.observeDiscontinuity(event, nowNanos);
                 }
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);

@@ -13,7 +13,6 @@ final class ShardCoordination {
     private final Metadata metadata;
     private final ShardId shardId;
     private CompletableFuture<?> readinessUpdate = CompletableFuture.allOf();
-    private CompletableFuture<?> scoreUpdate = CompletableFuture.allOf();
 
     ShardCoordination(Metadata metadata, ShardId shardId) {
         this.metadata = metadata;
@@ -35,10 +34,5 @@ final class ShardCoordination {
             readinessUpdate = metadata.update(
                     (latest, changes) -> RulesReadiness.raiseRevision(latest, changes, shardId, revision));
         }
-        protocol.exchangeLoadScores(LoadScore.sumOtherScores(view, shardId)).ifPresent(score -> {
-            if (score != LoadScore.readScore(view, shardId) && scoreUpdate.isDone()) {
-                scoreUpdate = metadata.update(new LoadScore(shardId, score)::writeTo);
-            }
-        });
     }
 }

@@ -1,12 +1,10 @@
 package io.sentinelsync.server.admin;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.sentinelsync.replicator.ReplicatorError;
-import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Resources;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sentinelsync.admin.AdminMessages.Outcome;
 import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
@@ -33,6 +31,7 @@ import io.sentinelsync.control.verify.VerificationService;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.identity.SourceCommands;
@@ -41,6 +40,7 @@ import io.sentinelsync.server.admin.AdminRouter.Response;
 import io.sentinelsync.storage.service.StorageAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +49,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** The routes of the admin port. docs/reference/admin-api.md is generated from the comment before each route. */
 public final class AdminRoutes {
     private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(5);
-
 
     private final AdminRouter router;
 
@@ -214,7 +213,8 @@ public final class AdminRoutes {
         // Returns `{message}`.
         router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, replicator, request, true));
         // POST /admin/streams/:stream/resume (`stream resume`): Lets a paused stream continue. Returns `{message}`.
-        router.addRoute("POST /admin/streams/:stream/resume", request -> setPaused(metadata, replicator, request, false));
+        router.addRoute(
+                "POST /admin/streams/:stream/resume", request -> setPaused(metadata, replicator, request, false));
         // POST /admin/streams/:stream/expire-history: Drops the resume data. A client that is behind downloads its
         // changed buckets whole.
         router.addCommand(
@@ -223,7 +223,8 @@ public final class AdminRoutes {
                         storage.expireHistory(getStream(metadata, request).id()).join());
     }
 
-    private static Outcome setPaused(Metadata metadata, ReplicatorClient replicator, AdminRequest request, boolean shouldPause) {
+    private static Outcome setPaused(
+            Metadata metadata, ReplicatorClient replicator, AdminRequest request, boolean shouldPause) {
         StreamRecord stream = getStream(metadata, request);
         var wasPaused = new AtomicBoolean();
         metadata.update((metadataView, changes) -> {

@@ -184,8 +184,9 @@ class ChangeCursorIT extends MongoSourceFixture {
                 default -> server.getClient().getDatabase(database).drop();
             }
 
-            assertThat(fetchEvents(cursor, 2).subList(0, 2))
-                    .hasExactlyElementsOfTypes(DocumentChange.class, Discontinuity.class);
+            List<ChangeEvent> events = fetchEvents(cursor, 2).subList(0, 2);
+            assertThat(events).hasExactlyElementsOfTypes(DocumentChange.class, Discontinuity.class);
+            assertThat(((Discontinuity) events.get(1)).isDrop()).isEqualTo(action.startsWith("drop"));
             if (action.equals("dropDatabase")) {
                 assertFailsWith(SourceError.CHANGE_STREAM_INTERRUPTED, "operationType", () -> {
                     // The drops of the collections precede that of the database.

@@ -116,7 +116,7 @@ class ReloadIT extends FaultClusterFixture {
         collection.drop();
         load = loader.scheduleWithFixedDelay(
                 () -> collection.insertMany(
-                        Stream.generate(Document::new).limit(20).toList()),
+                        Stream.generate(Document::new).limit(50).toList()),
                 0,
                 20,
                 MILLISECONDS);

@@ -120,15 +120,16 @@ class ShardedStreamIT extends ShardedClusterFixture {
                 syncClient.waitForCheckpoint(requestAnswer(RULE_SET, USER_ID).join());
         ScheduledExecutorService loader = Executors.newSingleThreadScheduledExecutor();
         parts.drop();
-        // A load that no rule selects keeps the only shard that has keys of the collection in its snapshot.
+        // A load that no rule selects keeps every shard in its snapshot.
         loader.scheduleWithFixedDelay(
-                () -> parts.insertMany(Stream.generate(Document::new).limit(20).toList()),
+                () -> parts.insertMany(Stream.generate(Document::new).limit(100).toList()),
                 0,
                 50,
                 TimeUnit.MILLISECONDS);
         try {
             waitForStream(stream -> stream.path("reasonCode").asText().equals("RELOAD_PENDING")
-                    && Collections.frequency(stream.path("shards").findValuesAsText("state"), "streaming") == 3);
+                    && Collections.frequency(stream.path("shards").findValuesAsText("reasonCode"), "RELOAD_PENDING")
+                            == 4);
             listNodes().forEach(cluster::killNode);
             startNodes(listNodes());
             try (RecordingClient newClient = connectClient()) {

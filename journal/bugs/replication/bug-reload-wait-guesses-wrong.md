@@ -1,0 +1,18 @@
+# The reload wait stops confirmations for hours, or ends during a load
+
+Found by independent model testers. The last two rows were known issues.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| Jobs that fill and drop collections with new names stop all confirmations | Inserts before a drop counted as a load, and the limit of drops was per name | `ReloadTest.answersEveryRequestWithinBoundWhileJobsKeepDropping` |
+| So does a job that fills and drops one collection | Only drops between two different listings were counted | The same |
+| With stream shards, 3 upserts a second after a drop do so | The shards' scores counted a document once for each shard | `ShardScenarioTest.answersWithinBoundWhileJobKeepsInsertingAfterDrops` |
+| With stream shards, reloads in turn do so | Each shard reset its limits at a checkpoint that was not common | The same |
+| A collection that is dropped every 2 s holds a staged deployment | That wait had no limit of drops | `StagedRulesTest.completesAndAnswersWhileAStagedCollectionIsDroppedEveryTwoSeconds` |
+| A load in one transaction empties the clients | The source's count includes uncommitted inserts, which looked like a rename | `ReloadTest.waitsForLoadInOneTransaction` |
+| `mongorestore --preserveUUID` does so | A listing with the earlier identity overruled the drop's event | `waitsForLoadThatKeepsIdentityIfDropHasEvent` |
+| A failover of the source ends the wait | The window of rates included the outage | `countsNoOutageOfSourceAsPauseOfLoad` |
+| An idle application that inserts after a drop stops confirmations for up to 6 h | It had to insert twice the earlier rows | `replicatesPlainDropWhileApplicationKeepsInserting` |
+| After a lost position, a load of unselected documents is published in parts | Only restored keys counted | `waitsForLoadOfUnselectedDocumentsAfterLosingPosition` |
+
+**Fix and cost.** [One timer](../../replication/reload-timer.md) replaces the classifier.
