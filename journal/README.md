@@ -9,6 +9,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 ### The source and the sentinel
 
+- [A check after every bump](source/check-after-bump.md)
 - [Which database a node may use](source/database-identity.md)
 - [Fitting the adapter to the DocumentDB engine and to long oplog scans](source/documentdb-engine.md)
 - [The sentinel records generations of the metadata](source/metadata-generations.md)
@@ -33,6 +34,8 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The limits of a first snapshot, and a run with 233 GB](replication/first-snapshot.md)
 - [Ingest: evidence instead of timers](replication/ingest-evidence.md)
 - [Ingest: two cursors and three spools](replication/ingest.md)
+- [Memory for items that exceed a stream shard's share](replication/oversized-items.md)
+- [One timer for the reload wait](replication/reload-timer.md)
 - [A drop can be the start of a reload](replication/reload-wait.md)
 - [Replication protocol and its simulation](replication/replication-protocol.md)
 - [Snapshot and catch-up throughput](replication/replication-throughput.md)
@@ -77,6 +80,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 ### Gateways, clients and the load balancer
 
+- [Holding connects instead of refusing them](gateway/admission-queue.md)
 - [Limits on one client](gateway/client-limits.md)
 - [Reading a stream that has several shards](gateway/common-checkpoint-reads.md)
 - [The cost of reconnections, and isolation](gateway/cost-of-reconnections.md)
@@ -100,6 +104,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Holding bad deployments, and serving beside a broken stream](rules/deployment-safety.md)
 - [Invalid UTF-8 in documents](rules/invalid-utf8.md)
 - [The migration controller](rules/migration-controller.md)
+- [One requested deployment](rules/requested-deployment.md)
 - [Rules compiler](rules/rules-compiler.md)
 - [Changing rules in place](rules/rules-in-place.md)
 - [Staging large changes of the rules](rules/staged-rules.md)
@@ -160,26 +165,36 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 ### The source and the sentinel
 
+- [A database that `addShard` brought was missing from answered checkpoints](bugs/source/bug-added-shard-brings-database.md)
 - [On DocumentDB, answers waited for a scan while the status was healthy](bugs/source/bug-answers-await-scan-unreported.md)
+- [A bulk insert into a sharded collection stopped confirmations for minutes](bugs/source/bug-bulk-insert-stalls-lookups.md)
 - [On DocumentDB, a rename that was followed by 1,000 inserts was answered early](bugs/source/bug-bulk-load-exemption-answered-early.md)
 - [Open: on DocumentDB, cascading deletes can cause a needless rescan](bugs/source/bug-cascading-deletes-rescan.md)
+- [On DocumentDB, a checkpoint shows dropped rows beside later writes](bugs/source/bug-checkpoint-shows-dropped-rows.md)
 - [A restart of all nodes could re-snapshot every stream](bugs/source/bug-clock-fence-at-ceiling.md)
 - [On DocumentDB, a deeply nested `_id` stalled the cursor](bugs/source/bug-deep-key-stalls-rename-detection.md)
 - [On DocumentDB, deletes under a temporary name and writes under a reused one were lost](bugs/source/bug-delete-under-temporary-name.md)
+- [`doctor` missed an unavailable config server and a read preference that a source shard could not satisfy](bugs/source/bug-doctor-checks-only-mongos.md)
 - [`doctor` passed on a database of another cluster](bugs/source/bug-doctor-ignores-source-owner.md)
 - [A drop after the second check for lost data emptied the clients](bugs/source/bug-drop-before-publication.md)
 - [On DocumentDB, dual writes after a collection swap restarted the scan at every batch](bugs/source/bug-dual-writes-restart-scan.md)
+- [A server parameter of the source shards can make answers early (open)](bugs/source/bug-early-commit-acknowledgement.md)
 - [A sentinel that was edited while no cursor was open was never repaired](bugs/source/bug-edited-sentinel-without-cursor.md)
+- [A checkpoint of a sharded source can show a write without one that preceded it (open)](bugs/source/bug-effect-without-cause.md)
 - [`$out` went unnoticed if the key that it kept was now outside the rules](bugs/source/bug-excluded-insert.md)
+- [Status shows a reader 8 s behind while it is minutes behind](bugs/source/bug-failed-sentinel-read-resets-lag.md)
 - [A bump that matched nothing counted as damage](bugs/source/bug-false-sentinel-damage.md)
 - [A crash of MongoDB caused a false `SOURCE_EMPTY`](bugs/source/bug-false-source-empty.md)
 - [On DocumentDB, writes were lost if several collections or renames shared a temporary name](bugs/source/bug-further-uses-of-temporary-names.md)
+- [`loadBalanced=true` ended `doctor` and every stream with a NullPointerException](bugs/source/bug-load-balanced-uri.md)
 - [A low `maxStalenessSeconds` started a node whose reader could not work](bugs/source/bug-max-staleness-fails-readers.md)
 - [`cluster move-source` ignored nodes that did not answer](bugs/source/bug-move-ignores-silent-nodes.md)
 - [The procedure for a move allowed early answers](bugs/source/bug-move-procedure-omits-backend.md)
+- [A move to an incomplete copy removed most rows without a hold](bugs/source/bug-move-to-incomplete-copy.md)
 - [A node repaired the sentinel of a copy that only its new sockets reached](bugs/source/bug-new-sockets-reach-copy.md)
 - [One node that reached a copy of the database made every answer early](bugs/source/bug-node-routed-to-copy.md)
 - [On DocumentDB, a `$out` during a scan left removed rows in answered checkpoints](bugs/source/bug-out-during-scan.md)
+- [Limits of one transaction applied to a whole outage](bugs/source/bug-outage-is-one-interval.md)
 - [No node reached a rebuilt replica set, or used a recreated user](bugs/source/bug-outdated-driver-clients.md)
 - [Post-images were never enabled on a collection under steady updates](bugs/source/bug-post-images-never-enabled.md)
 - [On DocumentDB, a replicated queue halved the tolerated lag](bugs/source/bug-queue-doubles-lag.md)
@@ -197,10 +212,17 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A displaced cluster took the database back after a restart](bugs/source/bug-restart-forgets-owner.md)
 - [`mongorestore --drop` emptied the clients](bugs/source/bug-restore-empties-clients.md)
 - [A restore of the data without the sentinel leaves stale rows (assumption A4)](bugs/source/bug-restore-without-sentinel.md)
+- [The restore of a source shard without the sentinel goes unnoticed (open)](bugs/source/bug-restored-shard.md)
 - [The resync of a secondary made a reader discard its position](bugs/source/bug-resynced-member-lacks-post-images.md)
 - [On MongoDB 6.0, a drop or rename that was rolled back during a scan removed rows](bugs/source/bug-rolled-back-drop-during-scan.md)
+- [Rounds assumed more than MongoDB's manual says](bugs/source/bug-rounds-contradict-manual.md)
 - [On DocumentDB, short-lived unreplicated collections stopped all confirmations](bugs/source/bug-scratch-collections-stall.md)
+- [A replica set that had become a shard was still replicated](bugs/source/bug-shard-accepted-as-replica-set.md)
+- [A source shard's skip of unreplicated writes was restarted, and a long one never ended](bugs/source/bug-shard-skip-restarts.md)
+- [`dropDatabase` on a sharded source emptied the clients without `SOURCE_EMPTY`](bugs/source/bug-sharded-drop-database.md)
+- [Enabling post-images on a sharded collection blocked the application's writes](bugs/source/bug-sharded-post-images-block-writes.md)
 - [An answer lacks a collection that was renamed into the rules and soon dropped](bugs/source/bug-short-lived-renamed-collection.md)
+- [A source shard whose majority writes took over 750 ms stopped all confirmations](bugs/source/bug-slow-majority-stops-rounds.md)
 - [A verified node used sockets that led to a copy](bugs/source/bug-sockets-to-original-and-copy.md)
 - [Timed-out writes exhausted the source's connections](bugs/source/bug-source-connection-leak.md)
 - [Standard options of the source URI stopped the node](bugs/source/bug-source-uri-options.md)
@@ -211,6 +233,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [On DocumentDB, two update passes under a temporary name were lost](bugs/source/bug-two-passes-under-temporary-name.md)
 - [Bumps without acknowledgements starved later requests](bugs/source/bug-unacknowledged-bumps-starve-stamps.md)
 - [Limit: on DocumentDB, some reversed renames are not detected, and a dropped copy is mistaken for one](bugs/source/bug-undetected-reversed-renames.md)
+- [One rule set's unreadable database kept the sentinel from being repaired](bugs/source/bug-unreadable-database-blocks-repair.md)
 - [On DocumentDB, a request that followed a drop, `$out` or a new shard was answered early](bugs/source/bug-unreported-removal-answered-early.md)
 - [On DocumentDB, an update just before `$out` allowed an early answer](bugs/source/bug-update-hides-out.md)
 - [On DocumentDB, updates hid a rename into the rules from an answer](bugs/source/bug-update-hides-rename-into-rules.md)
@@ -224,19 +247,24 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A snapshot omitted documents of a clustered collection with a collation](bugs/replication/bug-clustered-collation-scan.md)
 - [Raft snapshots spread a damaged index block to every member](bugs/replication/bug-damaged-index-spreads.md)
 - [A failed write of the document index stopped the node](bugs/replication/bug-failed-index-write-stops-node.md)
+- [The key filters of many stream shards filled the heap](bugs/replication/bug-key-filters-exhaust-heap.md)
+- [Large documents ended nodes with several stream shards](bugs/replication/bug-large-documents-exhaust-heap-with-shards.md)
 - [A backlog of large documents stopped confirmations on a slow link](bugs/replication/bug-large-replies-fill-slow-link.md)
 - [A fixed latency reduced every read of a scan to 32 documents](bugs/replication/bug-latency-shrinks-reads.md)
 - [A lower bound that no epoch reached stalled every stream](bugs/replication/bug-lower-bound-above-every-epoch.md)
 - [A paused or stalled stream kept a no-op entry for every connection](bugs/replication/bug-paused-stream-keeps-no-ops.md)
 - [After a start without a quorum, a restart of the source caused a re-snapshot](bugs/replication/bug-reconnection-without-quorum-deletes-spool.md)
 - [A rejected document could cause a false `RESUME_MISMATCH`](bugs/replication/bug-rejected-document-changes-digest.md)
+- [The reload wait stops confirmations for hours, or ends during a load](bugs/replication/bug-reload-wait-guesses-wrong.md)
 - [A repeated or omitted event left an old version](bugs/replication/bug-repeated-event-in-open-cursor.md)
 - [`StreamResnapshotting` missed a short re-snapshot under a new leader](bugs/replication/bug-resnapshot-alert-missed.md)
 - [A node that restarted without a metadata quorum started no reader](bugs/replication/bug-restart-without-quorum-starts-no-reader.md)
 - [After a restore, the client of a later stream got a lower checkpoint](bugs/replication/bug-restored-metadata-lacks-stream.md)
+- [A resumed stream publishes the load that its pause enclosed in parts](bugs/replication/bug-resume-publishes-paused-load.md)
 - [One `_id` with a repeated field name stalled a snapshot](bugs/replication/bug-scan-stalls-at-malformed-id.md)
 - [A scan waited for a worker without metadata](bugs/replication/bug-scan-waits-for-worker-without-metadata.md)
 - [Two restarts of the source caused a re-snapshot while most replicators were down](bugs/replication/bug-second-source-restart-deletes-spool.md)
+- [Two clients with the same buckets could show different rows](bugs/replication/bug-shards-share-operation-ids.md)
 - [One slow event stopped a stream](bugs/replication/bug-slow-event-stall.md)
 - [A change in place queued behind another stream's re-snapshot](bugs/replication/bug-small-change-queues-behind-resnapshot.md)
 - [A snapshot did not end while inserts with ascending keys outran its scan](bugs/replication/bug-snapshot-follows-inserts.md)
@@ -248,11 +276,12 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Spools purge the events of a position that no leader has reported](bugs/replication/bug-spools-purge-unreported-position.md)
 - [A stale secondary prevented a re-snapshot](bugs/replication/bug-stale-member-prevents-resnapshot.md)
 - [A moved source got the previous server's token](bugs/replication/bug-token-of-earlier-epoch.md)
+- [Each scanning shard could remember 200,000 keys, whatever the heap](bugs/replication/bug-touched-keys-multiply-with-shards.md)
 - [A spool served the events of a copy once a later connection was verified](bugs/replication/bug-unverified-events-served-later.md)
 
 ### Storage, disk and memory
 
-- [Feed windows and lookup pages in transit are outside the memory budget](bugs/storage/bug-buffers-outside-memory-budget.md)
+- [Feed windows and lookup pages in transit were outside the memory budget](bugs/storage/bug-buffers-outside-memory-budget.md)
 - [A busy bucket exhausted the heap at the end of a partition copy](bugs/storage/bug-busy-bucket-during-copy.md)
 - [A follower that caught up filled a small disk and stopped](bugs/storage/bug-catch-up-fills-disk.md)
 - [An interrupted download of old rows started again](bugs/storage/bug-first-download-of-old-rows.md)
@@ -269,7 +298,9 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A download that resumed after a restore lacked rows](bugs/storage/bug-resumed-download-after-restore.md)
 - [The log that was kept for a stopped member grew the heap outside the budget](bugs/storage/bug-retained-log-grows-heap.md)
 - [A gateway's recent rows kept their whole log entries on the heap](bugs/storage/bug-rows-retain-log-entries.md)
+- [The scrubber never left a busy queue](bugs/storage/bug-scrubber-stuck-in-queue.md)
 - [The end of an ordinary snapshot was reported as `STORAGE_LAGGING`](bugs/storage/bug-snapshot-end-reports-storage-lag.md)
+- [A user who was granted a bucket could download its replaced and deleted rows](bugs/storage/bug-superseded-rows-reach-new-reader.md)
 - [`verify` filled the disk](bugs/storage/bug-verification-fills-disk.md)
 - [`verify` could not find documents that the snapshot's scan omits](bugs/storage/bug-verify-shares-snapshot-scan.md)
 - [`verify` never finished on a large collection](bugs/storage/bug-verify-time-limit.md)
@@ -281,6 +312,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 - [After a restore of the nodes and the source, an answer could be below a client's checkpoint](bugs/cluster/bug-answer-below-recovery-bound.md)
 - [Status was healthy while a node's disk blocked every write](bugs/cluster/bug-blocked-disk-not-reported.md)
+- [Reconnecting clients delay heartbeats, and groups lose their quorum](bugs/cluster/bug-client-load-delays-heartbeats.md)
 - [A configuration error printed a secret](bugs/cluster/bug-configuration-error-prints-secret.md)
 - [One cut link to the metadata's leader stopped a stream or a gateway](bugs/cluster/bug-cut-link-to-metadata-leader.md)
 - [A damaged file beside the Raft log caused a crash loop](bugs/cluster/bug-damaged-raft-side-files.md)
@@ -293,9 +325,10 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A flipped bit truncated a sole voter's log](bugs/cluster/bug-flipped-bit-truncates-log.md)
 - [A founder could end with another history ID than its followers](bugs/cluster/bug-founders-with-different-history-ids.md)
 - [During `DISK_FULL`, connecting clients got 503 instead of the last checkpoint](bugs/cluster/bug-full-follower-blocks-connections.md)
+- [Slow nodes keep handing every group to a node that cannot call its peers](bugs/cluster/bug-hand-over-to-node-that-cannot-dial.md)
 - [One lost message stalled a Raft snapshot for ten minutes](bugs/cluster/bug-lost-raft-snapshot-message.md)
 - [Five misleading statements in status and the dashboard](bugs/cluster/bug-misleading-status-messages.md)
-- [Members that missed a replacement elect no leader with the new member (open)](bugs/cluster/bug-missed-replacement-blocks-election.md)
+- [Members that missed a replacement elect no leader with the new member](bugs/cluster/bug-missed-replacement-blocks-election.md)
 - [A log without any configuration resumed as if all members had answered](bugs/cluster/bug-missing-configuration-file.md)
 - [`node remove` never returned with the URL of the removed node](bugs/cluster/bug-node-remove-never-returns.md)
 - [Old disks lowered checkpoints](bugs/cluster/bug-old-disks-lower-checkpoints.md)
@@ -312,7 +345,9 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Backups from before the upgrade lowered checkpoints](bugs/cluster/bug-restored-backup-of-earlier-level.md)
 - [The refusal to drop the replicator role counted members that cannot vote](bugs/cluster/bug-role-refusal-counts-absent-voters.md)
 - [Slow disks during a snapshot make leaders change repeatedly](bugs/cluster/bug-slow-disks-change-leaders.md)
+- [A faulty leader cannot hand over while its followers wait as recently slow nodes](bugs/cluster/bug-slow-followers-refuse-faulty-leader.md)
 - [A repair of the sentinel waited while majority writes took over 1 s](bugs/cluster/bug-slow-majority-delays-repair.md)
+- [Leaders leave a busy node together, and make the next node slow](bugs/cluster/bug-slow-node-sheds-all-leaders.md)
 - [Latency spikes kept a removed leader in place](bugs/cluster/bug-slow-sync-blocks-removal.md)
 - [A one-node cluster lost the synced end of its metadata silently](bugs/cluster/bug-sole-voter-loses-synced-entries.md)
 - [The status called running nodes unreachable while they waited for a quorum](bugs/cluster/bug-starting-peers-reported-unreachable.md)
@@ -330,13 +365,16 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [On DocumentDB, a bypassed stream completed an answer without a renamed collection's rows](bugs/gateway/bug-bypassed-stream-confirms-early.md)
 - [Status did not show clients ahead of their stream](bugs/gateway/bug-client-ahead-not-reported.md)
 - [Closed sessions filled the heap during an outage](bugs/gateway/bug-closed-sessions-retained.md)
+- [Downloads that a confirmation awaited ignored the send budget](bugs/gateway/bug-confirmation-downloads-exhaust-memory.md)
 - [A node without any key was ready](bugs/gateway/bug-empty-jwks-leaves-node-ready.md)
 - [After a partial rollback, the users of the slower stream received no checkpoint](bugs/gateway/bug-fence-lifts-starve-sessions.md)
 - [Gateways followed the fork of a founder with an old disk](bugs/gateway/bug-gateway-follows-old-founder.md)
 - [A node that accepted no cluster traffic stayed ready](bugs/gateway/bug-inbound-block-leaves-node-ready.md)
 - [Two faults in the rotation of JWKS keys](bugs/gateway/bug-jwks-rotation-fails.md)
 - [A key that was replaced under the same ID was refused for five minutes](bugs/gateway/bug-key-replaced-under-same-id.md)
+- [A key signed for every listed issuer](bugs/gateway/bug-key-signs-for-other-issuer.md)
 - [A cached key without an ID made the gateway refuse tokens of a new key](bugs/gateway/bug-key-without-id-hides-rotation.md)
+- [HAProxy took its own lack of sockets for a failure of the nodes](bugs/gateway/bug-load-balancer-out-of-sockets.md)
 - [A user within the bucket limits synced once, and then got 413 at every reconnect](bugs/gateway/bug-long-bucket-names-block-reconnect.md)
 - [A user whose lookups kept gaining rows completed no checkpoint](bugs/gateway/bug-lookup-churn-starves-checkpoints.md)
 - [The limit on a lookup's rows counted deleted rows](bugs/gateway/bug-lookup-limit-counts-deleted-rows.md)
@@ -349,45 +387,74 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [One user's lookups filled a node's bucket budget](bugs/gateway/bug-one-user-fills-lookup-budget.md)
 - [A client without rows got a checkpoint below its origin marker](bugs/gateway/bug-origin-marker-position-ignored.md)
 - [Valid tokens, keys, hosts, requests and URI options were refused or ignored](bugs/gateway/bug-other-software-refused.md)
+- [Overloaded gateways all evicted their clients at once](bugs/gateway/bug-overloaded-gateways-evict-all-clients.md)
+- [A client that skips a change of rules shows rows of both versions (open)](bugs/gateway/bug-partial-checkpoint-after-skipped-rules.md)
+- [A partial checkpoint left an older version of a row on a client for good](bugs/gateway/bug-partial-checkpoint-keeps-older-row.md)
 - [A probe without a token kept clients on a partitioned node](bugs/gateway/bug-probe-keeps-clients-on-isolated-node.md)
 - [A read-only token with `%` made the shipped HAProxy configuration invalid](bugs/gateway/bug-probe-token-parsed-as-log-format.md)
 - [Behind a proxy, clients that read a large row steadily were disconnected as stalled](bugs/gateway/bug-readers-behind-proxy-closed-as-stalled.md)
 - [Clients that read a large row steadily were disconnected as stalled](bugs/gateway/bug-reading-clients-closed-as-stalled.md)
 - [On DocumentDB, a client that reconnected onto a migration's other stream lost confirmed rows for a while](bugs/gateway/bug-reconnect-skips-catalog-check.md)
+- [Retries kept an overloaded or restarted cluster down](bugs/gateway/bug-reconnections-sustain-an-overload.md)
+- [A token kept its sync stream after its key or audience was removed](bugs/gateway/bug-refused-token-keeps-stream.md)
 - [One account with many devices starved the node's other users](bugs/gateway/bug-shared-account-starves-other-users.md)
 - [Sessions that awaited one storage read ignored `max_buffered_bytes`](bugs/gateway/bug-shared-page-exhausts-direct-memory.md)
 - [HAProxy keeps the streams of a silent client port](bugs/gateway/bug-silent-client-port.md)
+- [On a slow link, one large entry stalls a gateway's feed](bugs/gateway/bug-slow-link-stalls-feed.md)
 - [A WebSocket client on a slow link never received its first page](bugs/gateway/bug-slow-websocket-never-syncs.md)
+- [A partial checkpoint tore a small live transaction](bugs/gateway/bug-small-live-checkpoint-torn.md)
+- [Checkpoint requests were retried without pause during a snapshot](bugs/gateway/bug-snapshot-fails-requests-at-once.md)
+- [A deployment left a full gateway without sockets or files](bugs/gateway/bug-streams-keep-reserved-descriptors.md)
 - [A token was checked only once, against a copy that could be stale](bugs/gateway/bug-token-checked-only-once.md)
+- [Urgent connects starved all others](bugs/gateway/bug-urgent-connects-starve-others.md)
 - [A row that took a WebSocket link over 90 s never arrived](bugs/gateway/bug-websocket-keepalives-behind-data.md)
 
 ### Rules and deployments
 
 - [An abort kept a corrected audience](bugs/rules/bug-abort-keeps-corrected-audience.md)
+- [An abort undid the audience of a lost candidate, but not its rules](bugs/rules/bug-abort-of-lost-candidate-undoes-only-audience.md)
 - [`confirm` applied rules that `abort` had discarded](bugs/rules/bug-abort-overtaken-by-confirm.md)
+- [An abort after a restore returned to the audience of the backup](bugs/rules/bug-abort-restores-audience-of-backup.md)
 - [An audience opened rules that were not deployed for it](bugs/rules/bug-audience-opens-other-rules.md)
 - [Five faults in the fix that gave each version its own audience](bugs/rules/bug-audience-outlives-its-deployment.md)
+- [A blob that is cast to text can match another blob (open)](bugs/rules/bug-blob-cast-merges-keys.md)
 - [One broken stream slowed all migrations](bugs/rules/bug-broken-stream-slows-migrations.md)
+- [A change in place ignored a held audience](bugs/rules/bug-change-in-place-ignores-held-audience.md)
 - [A change in place could show another version of a row than a snapshot](bugs/rules/bug-change-in-place-reorders-row-versions.md)
 - [A small change of rules stopped confirmations for the rest of an unrelated scan](bugs/rules/bug-change-in-place-waits-for-scan.md)
+- [A confirmed restore served the rules that its deployment had replaced](bugs/rules/bug-confirmed-restore-serves-replaced-rules.md)
 - [The correction of a mistyped audience migrated every user](bugs/rules/bug-corrected-audience-migrates.md)
 - [Routing steps starved the cutover](bugs/rules/bug-cutover-starved.md)
 - [A deployment inherited the audience of a version that it replaced](bugs/rules/bug-deployment-inherits-replaced-audience.md)
 - [A discarded deployment opened earlier rules to its audience](bugs/rules/bug-discarded-deployment-widens-policy-history.md)
+- [An edited earlier file was opened to an added audience](bugs/rules/bug-edited-rules-get-added-audience.md)
 - [A mistyped claim was not held if a bucket's first page had no row](bugs/rules/bug-empty-first-page-skips-user-check.md)
+- [The end of a migration with unchanged rules was not counted](bugs/rules/bug-end-of-migration-not-counted.md)
+- [The restore of an export dropped a staged deployment](bugs/rules/bug-export-drops-staged-deployment.md)
+- [One failed query removes all rows of a document (open)](bugs/rules/bug-failed-query-removes-all-rows.md)
 - [Deploying rolled-back rules did nothing](bugs/rules/bug-known-rules-ignored.md)
+- [A backup of level 5 was served without the comparison](bugs/rules/bug-level-5-backup-served-unverified.md)
+- [The loss of a stream published unchecked rules](bugs/rules/bug-loss-publishes-unchecked-rules.md)
 - [The end of a migration waited for the stall that it should end](bugs/rules/bug-migration-end-waits-for-stall.md)
 - [A mistyped audience was applied while no client was connected](bugs/rules/bug-mistyped-audience-without-clients.md)
 - [A mistyped claim was not held while no client was connected](bugs/rules/bug-mistyped-claim-without-clients.md)
 - [Three kinds of mistyped deployment were not held](bugs/rules/bug-mistyped-deployment-not-held.md)
 - [A lookup of an empty collection held correct rules](bugs/rules/bug-new-empty-lookup-holds-rules.md)
 - [A restarting leader could take a committed change of rules for a lost one](bugs/rules/bug-new-leader-reads-revision-twice.md)
+- [The plan listed a table as kept that clients downloaded again](bugs/rules/bug-plan-keeps-moved-table.md)
+- [A change that was planned in place migrated](bugs/rules/bug-planned-change-in-place-migrates.md)
 - [The previous rules were deployed for an added audience](bugs/rules/bug-previous-rules-keep-added-audience.md)
 - [Qualified rules stopped after a rename of the database](bugs/rules/bug-qualified-rules-after-rename.md)
+- [A removed table, and a wrong condition without a sample, were not held](bugs/rules/bug-removed-table-and-changed-condition-not-held.md)
 - [Reordered rules kept the previous version of a row](bugs/rules/bug-reordered-rules-keep-row-version.md)
 - [A restore deployed the previous rules](bugs/rules/bug-restore-deploys-previous-rules.md)
+- [A backup from the middle of a deployment was not held](bugs/rules/bug-restore-during-deployment-not-held.md)
 - [`metadata restore` succeeded without restoring later rules](bugs/rules/bug-restore-skips-later-rules.md)
+- [A restore without the sentinel served revoked rules](bugs/rules/bug-restore-without-sentinel-not-held.md)
+- [A rollback could be rolled back](bugs/rules/bug-rollback-of-rollback.md)
+- [A second rollback restored revoked rules](bugs/rules/bug-rollback-outlasts-discarded-deployment.md)
 - [The rollback window ignored `--migrate-over`](bugs/rules/bug-rollback-window-ignores-duration.md)
+- [A staged hold outlasted its cause](bugs/rules/bug-staged-hold-outlasts-its-cause.md)
 - [The loss of a stream gave users other rules](bugs/rules/bug-stream-loss-changes-rules.md)
 - [An added audience downloaded rows that earlier rules selected](bugs/rules/bug-superseded-rows-reach-added-audience.md)
 - [A migration was held for a table that users never had](bugs/rules/bug-unchanged-empty-table-holds-migration.md)
@@ -401,4 +468,5 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [IngestIT assumed which nodes are the readers](bugs/testing/bug-ingest-test-reader-order.md)
 - [Five tests had been narrowed after they failed](bugs/testing/bug-narrowed-tests.md)
 - [`StreamLogFaultTest.detectsPlantedDefect` failed now and then](bugs/testing/bug-planted-defect-test.md)
+- [A fault test reported a skipped version of a row](bugs/testing/bug-skipped-version-report.md)
 - [`IngestIT` truncated the source's log before the reader's first fetch](bugs/testing/bug-test-truncates-before-first-fetch.md)
