@@ -19,4 +19,4 @@ The same holds if the whole disk returns to an earlier time. Storing the copy be
 
 That argument ignored the source, which can be asked. Since 0.6.0 [the sentinel counts the deployments](../../source/metadata-generations.md), so the node starts after B but holds its rule sets.
 The test that expected the log itself to refuse is now `TruncatedMetadataLogTest.soleVoterHasLowerGenerationAfterItsLogStateAndCopyLoseDeployment`, and
-`OutdatedMetadataIT.servesNoRevokedRowAfterOnlyNodeLosesDeployment` shows the hold. Lost commands that change no rules, such as a pause or a drain, are still undone silently.
+`OutdatedMetadataIT.servesNoRevokedRowAfterOnlyNodeLosesDeployment` shows the hold. Lost commands that change no rules, such as a pause or a drain, are still undone silently (`GenerationGuardTest.reportsPauseThatMetadataHasLost`, expected to fail).

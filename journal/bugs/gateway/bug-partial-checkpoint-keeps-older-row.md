@@ -15,4 +15,4 @@ The refusal of stream shards keeps the narrower test: it runs at every deploymen
 
 **Cost.** A client that has such a table at two priorities gets no partial checkpoint between them.
 
-**What remains.** The keys `1` and `"1"` still give one ID.
+**What remains.** The keys `1` and `"1"` still give one ID (`pairsQueryWithItselfIfKeysOfTwoTypesHaveOneRowId`, expected to fail).

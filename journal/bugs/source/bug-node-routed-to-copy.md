@@ -13,4 +13,4 @@
   most replicators, or a verified one, reach the source too. Needs feature level 5.
 - **Limit (assumption A6).** An exact copy that most replicators reach cannot be detected: they observe the same as after a failover in which the new primary has every write.
   Only the application knows which of the two databases receives its writes. Its backend could write each request's nonce through its own connection, so that a copy
-  would delay answers instead, but that changes the client API and was not built. `SentinelServiceTest.writesStampsToExactCopyThatAllNodesReach` tests the limit.
+  would delay answers instead, but that changes the client API and was not built. `SentinelServiceTest.writesNoStampToExactCopyThatAllNodesReach` is expected to fail.

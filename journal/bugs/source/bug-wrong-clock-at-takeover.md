@@ -8,4 +8,4 @@
 - **Tests.** `SourceOwnershipTest.staysAboveLostClusterWhoseNodeClockWasFarAhead`, with ten years, and `usesHigherClockWhenMetadataAndSentinelAreLost`.
 - **Cost.** None. If both clocks are ahead, or one is ahead at such a restore, only the clients know the counter after a further loss, and they are not trusted.
 - **Limit.** After a restore of the nodes and the source, a clock that is behind lowers the checkpoints too. The disks, the source and the clocks then equal those of
-  a restart at that earlier time, so nothing can detect it. `movesOnlyAboveClocksThatAreBehindLostHistory` tests the limit.
+  a restart at that earlier time, so nothing can detect it. `movesAboveLostHistoryWhileClocksAreBehind` is expected to fail.

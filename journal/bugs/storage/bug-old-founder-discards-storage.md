@@ -12,4 +12,4 @@ must have purged the position or be unreachable for 20 s.
 
 **Test.** `FeedTest.continuesPartitionFeedWhenSecondLeaderIsBehind` and `continuesPartitionFeedWhenOnlyOneMemberHasDiverged`.
 
-**Cost.** A storage node that reaches only one member notices a lost suffix that much later, and then still trusts that member. Gateways had [the same defect](../gateway/bug-gateway-follows-old-founder.md).
+**Cost.** A storage node that reaches only one member notices a lost suffix that much later, and then still trusts that member (`keepsPartitionFeedThatIsAheadOfOldFounderWhileNoOtherMemberAnswers`, expected to fail). Gateways had [the same defect](../gateway/bug-gateway-follows-old-founder.md).

@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.sentinelsync.gateway.GatewayFixture.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +12,9 @@ import io.sentinelsync.core.StreamId;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientObservationTest {
@@ -145,6 +149,63 @@ class ClientObservationTest {
                 .contains("", "{\"nested\":\"...\"}")
                 .anyMatch(json -> json.contains("key5"))
                 .allMatch(json -> json.length() <= 1024);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "All users share one limit on closed connections, above which the newest are dropped.",
+            withExceptions = AssertionError.class)
+    void reportsClosedConnectionAfterManyReconnectsOfAnotherUser() throws Exception {
+        try (var limited = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
+            List<String> userIds = new ArrayList<>(Collections.nCopies(40, "ben"));
+            userIds.add("cleo");
+            for (String userId : userIds) {
+                HttpSyncStream stream = limited.openStream(userId, "{\"client_id\": \"tablet\"}");
+                stream.readCheckpoint();
+                stream.close();
+                await().atMost(TIMEOUT)
+                        .pollInterval(Duration.ofMillis(5))
+                        .until(() -> limited.service.getStatistics().connectionCount() == 0);
+            }
+
+            List<ClientObservation> observations = new ArrayList<>();
+            limited.service.observeClients(Map.of(), observations::add);
+
+            assertThat(observations).extracting(ClientObservation::userId).contains("cleo");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Only a connection that opens a session is observed, so the list keeps a refused client's earlier cause.",
+            withExceptions = AssertionError.class)
+    void reportsClientThatIsRefusedForItsAudience() throws Exception {
+        int status = gateway.sendRequest(gateway.createRequest("/sync/stream", "ana", "{\"client_id\": \"tablet\"}")
+                        .setHeader(
+                                "Authorization",
+                                GatewayFixture.createAuthorization("ana", "other", Duration.ofHours(1))))
+                .get()
+                .statusCode();
+        checkState(status == 401, "status=%s", status);
+
+        assertThat(observeClients()).anyMatch(client -> client.closeCause().contains("TOKEN_AUDIENCE_MISMATCH"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A long value is truncated between the two halves of a surrogate pair.",
+            withExceptions = AssertionError.class)
+    void truncatesAppMetadataBetweenCodePoints() throws Exception {
+        String value = Character.toString(0x1F600).repeat(100);
+        gateway.openStream(
+                        "ana",
+                        Json.encode(Map.of("app_metadata", Map.of("model", value)))
+                                .toUtf8())
+                .readCheckpoint();
+
+        assertThat(Iterables.getOnlyElement(observeClients()).appMetadata().codePoints())
+                .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
     }
 
     private List<ClientObservation> observeClients() {

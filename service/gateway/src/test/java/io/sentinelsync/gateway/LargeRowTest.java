@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.gateway.model.ModelCluster;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -124,7 +125,32 @@ class LargeRowTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The connection closes within a row when its token expires, and a row cannot be resumed.",
+            withExceptions = AssertionError.class)
+    void completesRowThatTakesLongerThanTheTokenLasts() throws Exception {
+        try (var gateway = new GatewayFixture()) {
+            gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
+            Socket socket = openSocket(gateway, "ana", Duration.ofSeconds(3));
+
+            // The row takes 38 s at this rate. After a close, only the kernel's buffers remain to be read.
+            int receivedBytes = 0;
+            while (receivedBytes < ROW_BYTES && gateway.service.getStatistics().connectionCount() > 0) {
+                receivedBytes += socket.getInputStream().readNBytes(32 << 10).length;
+                MILLISECONDS.sleep(100);
+            }
+            receivedBytes += socket.getInputStream().readNBytes(Math.max(0, ROW_BYTES - receivedBytes)).length;
+
+            assertThat(receivedBytes).isGreaterThanOrEqualTo(ROW_BYTES);
+        }
+    }
+
     private Socket openSocket(GatewayFixture gateway, String userId) throws Exception {
+        return openSocket(gateway, userId, Duration.ofHours(1));
+    }
+
+    private Socket openSocket(GatewayFixture gateway, String userId, Duration tokenLifetime) throws Exception {
         var socket = new Socket();
         sockets.add(socket);
         socket.setReceiveBufferSize(64 << 10);
@@ -132,7 +158,7 @@ class LargeRowTest {
                 InetAddress.getLoopbackAddress(), gateway.service.getAddress().port()));
         socket.getOutputStream()
                 .write("POST /sync/stream HTTP/1.0\r\nAuthorization: %s\r\n\r\n"
-                        .formatted(GatewayFixture.createAuthorization(userId))
+                        .formatted(GatewayFixture.createAuthorization(userId, ModelCluster.AUDIENCE, tokenLifetime))
                         .getBytes(UTF_8));
         assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 200");
         return socket;

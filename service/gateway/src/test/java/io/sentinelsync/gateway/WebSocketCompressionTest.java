@@ -1,6 +1,8 @@
 package io.sentinelsync.gateway;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -22,15 +24,18 @@ import io.sentinelsync.gateway.protocol.RSocketFrame;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The client is Netty's implementation of RFC 7692, which compresses every message, as browsers do. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -42,14 +47,14 @@ class WebSocketCompressionTest {
     private final GatewayFixture gateway = new GatewayFixture();
 
     @AutoClose
-    private final Socket socket = new Socket(
-            InetAddress.getLoopbackAddress(), gateway.service.getAddress().port());
+    private Socket socket = connectSocket(gateway);
 
     private final EmbeddedChannel framing =
             new EmbeddedChannel(new WebSocket13FrameEncoder(true), new WebSocket13FrameDecoder(false, true, 1 << 20));
     private final EmbeddedChannel compression = new EmbeddedChannel();
     private final ModelSyncClient client = new ModelSyncClient();
     private final List<Integer> compressedSizes = new ArrayList<>();
+    private boolean keepsCompressionContext;
 
     WebSocketCompressionTest() throws IOException {}
 
@@ -137,6 +142,75 @@ class WebSocketCompressionTest {
         assertThat(readError()).contains(expectedMessage);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The gateway accepts every offer, and discards the window to which such a client refers.",
+            withExceptions = AssertionError.class)
+    void servesClientThatKeepsItsCompressionContext() throws Exception {
+        keepsCompressionContext = true;
+
+        // The request repeats a text of the SETUP message.
+        requestFirstLine("{\"client_id\": \"application/json\"}");
+
+        RSocketFrame first = readFrame();
+        assertThat(first.type()).as(first.body().toUtf8()).isEqualTo(RSocketFrame.PAYLOAD);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Only the size of each compressed message is limited, so one user can keep the event loop inflating.",
+            withExceptions = AssertionError.class)
+    void refusesManyExpansionsAfterTheStreamRequest() throws Exception {
+        openStream("{}");
+        readCheckpoint();
+
+        for (int count = 0; count < 500; count++) {
+            sendFrame(0, RSocketFrame.KEEPALIVE, 0, Unpooled.buffer().writeZero(47 << 10));
+        }
+        // The gateway refuses a second SETUP, if it has accepted all messages before it.
+        sendFrame(0, RSocketFrame.SETUP, 0, Unpooled.buffer());
+
+        assertThat(readError()).doesNotContain("Unexpected RSocket frame");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The reply to a keepalive counts as progress of lines that wait for credit.",
+            withExceptions = AssertionError.class)
+    void closesClientThatSendsKeepalivesButNoCreditWhileTheBudgetIsExhausted() throws Exception {
+        try (var limited = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
+            limited.publishDocument("jobs", "1", "ana", "x".repeat(800_000));
+            socket.close();
+            socket = connectSocket(limited);
+            requestFirstLine("{}");
+            checkState(readFrame().type() == RSocketFrame.PAYLOAD, "The stream has no first line.");
+
+            // The stall timeout is 2 s. The limit on the interval keeps a pause of this JVM from passing the test.
+            long previousSentNanos = System.nanoTime();
+            int replyType = RSocketFrame.KEEPALIVE;
+            for (int count = 0; count < 50 && replyType == RSocketFrame.KEEPALIVE; count++) {
+                MILLISECONDS.sleep(100);
+                long sentNanos = System.nanoTime();
+                sendFrame(
+                        0,
+                        RSocketFrame.KEEPALIVE,
+                        RSocketFrame.FLAG_FOLLOWS,
+                        Unpooled.buffer().writeLong(0));
+                replyType = readAnyFrame().type();
+                assertThat(Duration.ofNanos(System.nanoTime() - previousSentNanos))
+                        .isLessThan(Duration.ofMillis(1500));
+                previousSentNanos = sentNanos;
+            }
+
+            assertThat(replyType)
+                    .as(
+                            "reply at bufferedBytes=%d",
+                            limited.service.getStatistics().bufferedBytes())
+                    .isEqualTo(RSocketFrame.ERROR);
+        }
+    }
+
     /** Returns the accepted extension, or an empty string. */
     private String upgradeSocket(String offer) throws IOException {
         socket.getOutputStream()
@@ -158,14 +232,27 @@ class WebSocketCompressionTest {
         if (!accepted.isEmpty()) {
             WebSocketClientExtension extension = new PerMessageDeflateClientExtensionHandshaker(
                             6, false, 15, true, true, 0)
-                    .handshakeExtension(
-                            WebSocketExtensionUtil.extractExtensions(accepted).get(0));
+                    .handshakeExtension(WebSocketExtensionUtil.extractExtensions(
+                                    keepsCompressionContext
+                                            ? accepted.replace("; client_no_context_takeover", "")
+                                            : accepted)
+                            .get(0));
             compression.pipeline().addLast(extension.newExtensionEncoder(), extension.newExtensionDecoder());
         }
         return accepted;
     }
 
+    private static Socket connectSocket(GatewayFixture target) throws IOException {
+        return new Socket(
+                InetAddress.getLoopbackAddress(), target.service.getAddress().port());
+    }
+
     private void openStream(String request) throws Exception {
+        requestFirstLine(request);
+        sendFrame(3, RSocketFrame.REQUEST_N, 0, Unpooled.buffer().writeInt(1000));
+    }
+
+    private void requestFirstLine(String request) throws Exception {
         upgradeSocket(OFFER);
         sendFrame(
                 0,
@@ -177,7 +264,6 @@ class WebSocketCompressionTest {
                 RSocketFrame.REQUEST_STREAM,
                 RSocketFrame.FLAG_METADATA,
                 RSocketBodies.createStreamRequest("application/json", 1, request));
-        sendFrame(3, RSocketFrame.REQUEST_N, 0, Unpooled.buffer().writeInt(1000));
     }
 
     private void readCheckpoint() throws IOException {
@@ -204,6 +290,11 @@ class WebSocketCompressionTest {
 
     /** Skips keepalives. */
     private RSocketFrame readFrame() throws IOException {
+        RSocketFrame frame = readAnyFrame();
+        return frame.type() == RSocketFrame.KEEPALIVE ? readFrame() : frame;
+    }
+
+    private RSocketFrame readAnyFrame() throws IOException {
         while (framing.inboundMessages().isEmpty()) {
             byte[] buffer = new byte[8 << 10];
             framing.writeInbound(
@@ -214,9 +305,8 @@ class WebSocketCompressionTest {
             compressedSizes.add(message.content().readableBytes());
         }
         compression.writeInbound(message);
-        RSocketFrame frame = RSocketFrame.parse(
+        return RSocketFrame.parse(
                 Bytes.wrap(takeBytes(compression.<WebSocketFrame>readInbound().content())));
-        return frame.type() == RSocketFrame.KEEPALIVE ? readFrame() : frame;
     }
 
     private void sendFrame(int streamId, int type, int flags, ByteBuf body) throws IOException {

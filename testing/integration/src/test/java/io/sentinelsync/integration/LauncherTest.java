@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the launcher without jars: the JVM prints its options and then finds no main class. */
 class LauncherTest {
@@ -57,6 +58,15 @@ class LauncherTest {
 
         assertThat(hasZstdEntry(binding, "25")).isTrue();
         assertThat(hasZstdEntry(binding, version)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The launcher passes the node's initial heap size in JAVA_OPTS to every command.",
+            withExceptions = AssertionError.class)
+    void doctorDoesNotCommitHeapOfNode() throws IOException {
+        assertThat(listOptions("-Xms256m -Xmx256m", "doctor", "--config", "node.yaml"))
+                .doesNotContain("-XX:InitialHeapSize=" + (256 << 20));
     }
 
     private static boolean hasZstdEntry(String name, String javaVersion) throws IOException, URISyntaxException {

@@ -1,5 +1,6 @@
 package io.sentinelsync.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes the rules of a stream in place. It reads the large collection {@code orders} throughout. */
 @ParameterizedClass(name = "seed={0}")
@@ -205,6 +207,30 @@ class RulesChangeTest {
         simulation.awaitConvergence();
         assertThat(stream.events).anyMatch(event -> event.hasCode(ReplicatorError.RULES_CHANGE_LOST));
         assertThat(stream.getProgress().resnapshotCount()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A re-snapshot of one collection ends only when no range of any collection is pending.",
+            withExceptions = AssertionError.class)
+    void keepsAnsweringDuringBackgroundScanAfterAnotherCollectionIsReplaced() {
+        simulation.source.hasSilentChanges = false;
+        simulation.source.putDocument("replacement", 0, FIRST_OWNER, false);
+        stream.changeRules(WITH_LOGS, Map.of());
+        simulation.awaitConvergence();
+        simulation.workers.forEach(worker -> worker.unreadableCollections.add(LOGS));
+        simulation.source.putDocument(LOGS, 0, FIRST_OWNER, false);
+        simulation.runUntil(() -> !stream.getScanPlan().ranges().isEmpty());
+        long earlierNonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(2));
+        checkState(stream.checker.isAnswered(earlierNonce), "The scan of collection=logs delays answers.");
+
+        simulation.source.moveCollection("replacement", ORDERS, true);
+        simulation.exemptCollection(ORDERS);
+        long nonce = stream.requestCheckpoint();
+        loop.runFor(Duration.ofSeconds(15));
+
+        assertThat(stream.checker.isAnswered(nonce)).isTrue();
     }
 
     private void startSlowScanOfNewCollection() {

@@ -1,5 +1,6 @@
 package io.sentinelsync.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.log.StoredCheckpoints;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that affect the shards of one stream differently. {@link CommonHeadChecker} checks every common checkpoint and answer. */
 @ParameterizedClass(name = "seed={0}")
@@ -507,6 +509,32 @@ class ShardScenarioTest {
         loop.runFor(Duration.ofSeconds(1));
 
         assertThat(group.checker.hasConverged()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A restarted shard whose scan ends first publishes while it is unverified, and deletes the record of the common checkpoint.",
+            withExceptions = AssertionError.class)
+    void keepsLastCommonCheckpointIfScansEndAtDifferentTimesAfterRestart() {
+        startStream();
+        group.membersAlwaysAgree = true;
+        for (ModelStream shard : group.shards) {
+            shard.getLeader().protocol.setScansPaused(true);
+            shard.getLeader().requestResnapshot();
+        }
+        runWithWrites(Duration.ofSeconds(2));
+        long commonId = group.readHead().orElseThrow().checkpointId();
+
+        List.copyOf(group.shards).forEach(shard -> group.restoreShard(shard, shard.entries.size()));
+        getShard(SECOND_OWNER).getLeader().protocol.setScansPaused(true);
+        simulation.runUntil(() -> !getShard(FIRST_OWNER).isRecoveryUnverified);
+        runWithWrites(Duration.ofSeconds(1));
+
+        checkState(getShard(SECOND_OWNER).getState().head().hasIncompleteSnapshot(), "The second scan has ended.");
+        assertThat(getShard(FIRST_OWNER).checkpoints.readRecords(commonId, 1))
+                .extracting(CheckpointRecord::id)
+                .containsExactly(commonId);
     }
 
     private void startStream() {

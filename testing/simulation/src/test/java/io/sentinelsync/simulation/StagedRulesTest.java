@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stages rules in a stream that serves the collections {@code orders} and {@code parts} in the first owner's bucket. */
 @ParameterizedClass(name = "seed={0}")
@@ -354,6 +355,34 @@ class StagedRulesTest {
         simulation.awaitConvergence();
 
         assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "No poll looks up the reference keys of a collection that only the staged rules read, so the switch finds the truncation.",
+            withExceptions = AssertionError.class)
+    void scansATruncatedStagedCollectionAgainBeforeTheSwitch() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        simulation.truncateCollection(LOGS);
+        source.putDocument(LOGS, DOCUMENT_COUNT, SECOND_OWNER, false);
+        loop.runFor(Duration.ofSeconds(30));
+        simulation.runUntil(stream::isStagingComplete);
+
+        switchAndConverge();
+
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Rejections in a collection that no client is served count for the stream, and above 1,000 they force a migration.",
+            withExceptions = AssertionError.class)
+    void countsNoRejectionInACollectionThatOnlyTheStagedRulesRead() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, SECOND_OWNER);
+
+        assertThat(stream.getProgress().rejectedDocumentCount()).isZero();
     }
 
     private void assertCompletesDuringInserts() {

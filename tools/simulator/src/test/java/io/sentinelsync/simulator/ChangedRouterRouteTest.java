@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The driver's monitors stay connected to one DocumentDB cluster, while new pooled sockets reach a copy with the same sentinel. */
 class ChangedRouterRouteTest {
@@ -91,14 +92,16 @@ class ChangedRouterRouteTest {
         assertThat(readCounterOfCopy()).isOne();
     }
 
-    /** The limit: until the original receives a bump, each reply of the copy is one that the original could give. */
     @Test
-    void acceptsCopyWhoseSentinelHasLastCounter() {
+    @ExpectedToFail(
+            value = "Until the original receives a bump, each reply of the copy is one that the original could give.",
+            withExceptions = AssertionError.class)
+    void refusesCopyWhoseSentinelHasLastCounter() {
         relay.setTarget(getAddress(copy));
 
         waitUntilCopyIsRead();
 
-        assertThat(isVerified()).isTrue();
+        assertThat(isVerified()).isFalse();
     }
 
     private void waitUntilCopyIsRead() {

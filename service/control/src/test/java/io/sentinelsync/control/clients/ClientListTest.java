@@ -278,6 +278,33 @@ class ClientListTest {
                 .allMatch(client -> client.lastContactAt().toEpochMilli() == contactTimes.get(client.userId()));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "An entry's key includes the user, so a device keeps one entry for each of its users.",
+            withExceptions = AssertionError.class)
+    void doesNotListCurrentDeviceUnderItsPreviousUser() {
+        Gateway gateway = gateways.get(0);
+        gateway.recordClients(
+                getHoursAgo(5), createObservation("ana", "shared", getHoursAgo(5), getHoursAgo(5), "offline"));
+
+        gateway.recordClients(nowMillis, createObservation("ben", "shared", nowMillis, nowMillis, "current"));
+
+        assertThat(listClients(3, 10)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The list shows a truncated user ID, but the entry can only be found by the whole one.",
+            withExceptions = AssertionError.class)
+    void findsClientByItsListedUserId() {
+        Gateway gateway = gateways.get(0);
+        gateway.recordClients(nowMillis, createOffline("u".repeat(300), getHoursAgo(5)));
+
+        String listedUserId = listClients(3, 10).get(0).userId();
+
+        assertThat(gateway.queries.listUserClients(listedUserId)).hasSize(1);
+    }
+
     private List<ListedClient> listClients(int staleForHours, int pageSize) {
         List<ListedClient> clients = new ArrayList<>();
         String cursor = null;

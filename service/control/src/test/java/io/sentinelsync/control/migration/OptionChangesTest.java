@@ -1,17 +1,20 @@
 package io.sentinelsync.control.migration;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.RuleSetOptions;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
 import io.sentinelsync.control.migration.RuleSets.DeployResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptionChangesTest {
     private static final String RULES = """
@@ -85,6 +88,24 @@ class OptionChangesTest {
         ruleSets.deleteRuleSet("north");
         deployRules(RULES, null);
         assertThat(isEnabled(metadata)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A deployment that ends a hold keeps the backup's options, and its warning names only the audience and the claim.",
+            withExceptions = AssertionError.class)
+    void doesNotKeepPartialCheckpointsOfBackupWithoutWarning() {
+        deployRules(RULES, true);
+        metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9))
+                .join();
+        checkState(RulesHold.findActive(metadata.getView(), "north").isPresent(), "The rule set is not held.");
+
+        DeployResult result = deployRules(RULES.replace("title", "summary"), null);
+
+        assertThat(!isEnabled(metadata) || result.warnings().toString().matches("(?is).*partial.checkpoints.*"))
+                .as("partial checkpoints are off, or named in warnings=%s", result.warnings())
+                .isTrue();
     }
 
     private static boolean isEnabled(FakeMetadata target) {

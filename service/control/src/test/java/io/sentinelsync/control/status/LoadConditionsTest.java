@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadConditionsTest {
     private static final Instant NOW = Instant.ofEpochSecond(1000);
@@ -100,6 +101,18 @@ class LoadConditionsTest {
 
         assertThat(earlierRelease.mergeWith(new LoadSample(2, 0, Map.of(1000L, 1L), Map.of("X", 1L), 3, 1, 0)))
                 .isEqualTo(new LoadSample(2, 4, Map.of(1000L, 3L), Map.of("X", 1L), 3, 2, 0));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The retries of one client above the bucket limit count as failures of the service.",
+            withExceptions = AssertionError.class)
+    void reportsNoCriticalConditionForOneClientWithTooManyBuckets() {
+        // One client with retryDelayMs=200 fails three times a second.
+        List<Long> failureCounts = Collections.nCopies(5, 3L * LoadSample.INTERVAL_SECONDS);
+
+        assertThat(listCodes(createFailures("BUCKET_RESOLUTION_FAILED"), failureCounts))
+                .doesNotContain("CRITICAL REQUESTS_FAILING");
     }
 
     private static BiFunction<Long, Long, LoadSample> createFailures(String code) {

@@ -1,11 +1,13 @@
 package io.sentinelsync.control.verify;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.rocksdb.RocksResources;
@@ -40,6 +42,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceComparisonTest {
     private static final StreamRecord STREAM = new StreamRecord(new StreamId(1), "rules", 1, "", false);
@@ -117,6 +120,29 @@ class SourceComparisonTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A reload of the same documents logs no operation, and the comparison does not check for a re-snapshot.",
+            withExceptions = AssertionError.class)
+    void reportsNoDifferenceIfCollectionIsReloadedDuringScan(@TempDir Path directory) throws InterruptedException {
+        Runnable startReload =
+                () -> listener.onBatch(new FeedEntry(createHead(StreamState.RESNAPSHOTTING), List.of(), List.of()))
+                        .join();
+
+        assertThat(compareWithEmptyScan(directory, startReload)).isEmpty();
+    }
+
+    /** A cursor misses a document that an update of its shard key moves to a part that was already read. Any later read finds it. */
+    @Test
+    @ExpectedToFail(
+            value = "The document of a row that is only stored is not read again by its key.",
+            withExceptions = AssertionError.class)
+    void reportsNoDifferenceForDocumentThatMovesBetweenSourceShards(@TempDir Path directory)
+            throws InterruptedException {
+        assertThat(compareWithEmptyScan(directory, () -> {})).isEmpty();
+    }
+
     /**
      * Each read of the sentinel is followed by two bumps and a checkpoint with the pending operations. A snapshot's scan omits
      * the document "missing".
@@ -157,7 +183,29 @@ class SourceComparisonTest {
     }
 
     private StreamHead createHead() {
-        return new StreamHead(new LogPosition(counter, 0), 0, counter << 16, counter, StreamState.STREAMING, revisions);
+        return createHead(StreamState.STREAMING);
+    }
+
+    private StreamHead createHead(StreamState state) {
+        return new StreamHead(new LogPosition(counter, 0), 0, counter << 16, counter, state, revisions);
+    }
+
+    /** Compares the stored row {@code equal=1} with a scan that omits its document. The comparison may end early. */
+    private List<String> compareWithEmptyScan(Path directory, Runnable duringScan) throws InterruptedException {
+        chunks.add(createChunk(100));
+        List<String> differences = new ArrayList<>();
+        try (var resources = new RocksResources(16 << 20);
+                var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
+            comparison.scanSource(documentCount -> duringScan.run());
+            createPuts("equal=1")
+                    .forEach(put -> matcher.addStoredRow(
+                            put.bucket(), put.rowKey(), put.data().computeHash()));
+            comparison.compareRows(differences::add);
+        } catch (ServiceException e) {
+            checkState(ServiceException.hasCode(e, VerificationError.VERIFICATION_NOT_POSSIBLE), e);
+        }
+        return differences;
     }
 
     private static List<Operation> createPuts(String... documents) {

@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.auth;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -635,6 +636,22 @@ class TokenVerifierTest {
 
         assertThat(startVerification(verifier, signToken(key, Map.of()), false)).isNotDone();
         assertThat(startVerification(verifier, signToken(key, Map.of()), true)).isCompletedWithValue("ana");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A JWKS URL counts as unavailable only an hour after its last successful fetch.",
+            withExceptions = AssertionError.class)
+    void reportsOutageForNewKeyWhileFetchesFail() throws Exception {
+        publishedKeys = new JWKSet(generateKey("ES256", "key-1")).toString();
+        TokenVerifier verifier = createVerifier(null);
+        publishedKeys = null;
+        now = now.plus(Duration.ofMinutes(30));
+        verifier.refreshKeysIfDue();
+        checkState(fetchCount.get() == 2, "fetchCount=%s", fetchCount);
+
+        assertThat(verifyToken(verifier, signToken(generateKey("ES256", "key-2"), Map.of())))
+                .isEqualTo("JWKS_UNAVAILABLE");
     }
 
     /** Uses the JWKS server if {@code inlineKey} is null. */

@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.sync;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.Json;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connects clients whose short request resolves to the product of two lists. The clock is virtual. */
 class BucketBudgetTest {
@@ -87,6 +89,24 @@ class BucketBudgetTest {
         assertThat(countOutcomes(clients, SYNCED)).isEqualTo(3);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A connection does not replace the half-open ones of its client ID, which keep their reservations.",
+            withExceptions = AssertionError.class)
+    void admitsDeviceWhoseEarlierConnectionsWereNeverClosed() {
+        startSimulation(Map.of("maxBucketsPerUser", 2_500));
+        for (int count = 0; count < 2; count++) {
+            var halfOpen = new Client("ben", "tablet", 10, "");
+            simulation.deliverMessages();
+            checkState(halfOpen.outcome.equals(SYNCED), "outcome=%s", halfOpen.outcome);
+        }
+
+        var reconnected = new Client("ben", "tablet", 10, "");
+        simulation.advanceTime(60_000);
+
+        assertThat(reconnected.outcome).isEqualTo(SYNCED);
+    }
+
     private void startSimulation(Map<String, ?> limitOverrides) {
         simulation = new Simulation(1, LimitOverrides.createLimits(limitOverrides));
     }
@@ -107,6 +127,10 @@ class BucketBudgetTest {
         String outcome = WAITING;
 
         Client(String userId, int ownerCount, String contentPrefix) {
+            this(userId, "", ownerCount, contentPrefix);
+        }
+
+        Client(String userId, String clientId, int ownerCount, String contentPrefix) {
             String parameters = Json.encode(Map.of(
                             "owners", IntStream.range(0, ownerCount).boxed().toList(),
                             "contents",
@@ -120,7 +144,7 @@ class BucketBudgetTest {
                     .get(0)
                     .openSession(
                             new AuthenticatedUser(userId, List.of(ModelCluster.AUDIENCE), Long.MAX_VALUE, "{}"),
-                            new StreamRequest("", Map.of(), context),
+                            new StreamRequest(clientId, Map.of(), context),
                             this);
         }
 

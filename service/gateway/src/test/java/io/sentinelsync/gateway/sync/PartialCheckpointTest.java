@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.sync;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.gateway.protocol.SyncLine;
@@ -228,6 +229,50 @@ class PartialCheckpointTest {
             withExceptions = AssertionError.class)
     void mixesNoRulesIfClientSkipsChangeOfRulesBecauseOfUnconfirmedEdit() {
         changeRulesAndStartLargeCheckpoint(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Nothing keeps the checkpoint of a download readable, so each compaction restarts it at a later one.",
+            withExceptions = AssertionError.class)
+    void completesWholeCheckpointIfDownloadOutlastsCompactionDelay() {
+        startSlowDownload();
+
+        // The link carries three rows in each step, and storage compacts every 10 s.
+        for (int step = 1; step <= 600 && syncClient.client.getCheckpointId() == 0; step++) {
+            for (int index = 0; index < 6; index++) {
+                simulation.source.writeDocument(
+                        "notices", "id" + (6 * step + index) % NOTICE_COUNT, "", "step " + step);
+            }
+            simulation.cluster.publishCheckpoint();
+            if (step % 50 == 0) {
+                simulation.firstStream.compactStorage();
+            }
+            simulation.advanceTime(syncClient.lineDelayMillis);
+        }
+
+        assertThat(syncClient.client.getCheckpointId()).as("whole checkpoint").isPositive();
+    }
+
+    /** At a partial checkpoint an SDK applies inserts but no removals, so a raw table's UNIQUE constraint fails at every reconnect. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A partial checkpoint is sent although its priority has a removal, which stops a client with a unique column.",
+            withExceptions = AssertionError.class)
+    void sendsNoPartialCheckpointThatReplacesRowByAnother() {
+        connectClient();
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+
+        simulation.source.writeDocument("jobs", "first", "ana", null);
+        simulation.source.writeDocument("jobs", "second", "ana", "inspect");
+        IntStream.range(0, NOTICE_COUNT)
+                .forEach(index -> simulation.source.writeDocument("notices", "id" + index, "ana", "text".repeat(50)));
+        simulation.publishCheckpoint();
+
+        checkState(syncClient.client.getRows().containsKey("jobs/second"), "The checkpoint has not arrived.");
+        assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount);
     }
 
     /** The answer to the edit arrives after the next announcement, at which an SDK discards the checkpoint that it has not applied. */

@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.sync;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.gateway.model.ModelStream;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parameterized test affects each of four shards in turn, so it covers the shards with and without the client's buckets. */
 class ShardedStreamTest {
@@ -106,6 +108,27 @@ class ShardedStreamTest {
 
         assertThat(ana.client.getStreamId()).isEqualTo(successor.getId());
         assertThat(ana.client.getRows()).isEqualTo(createRows("first"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "While a client's bucket is ahead of the common checkpoint, its session reads that bucket's summary again and again.",
+            withExceptions = AssertionError.class)
+    void readsNoStorageForIdleClientWhileShardsAreAtDifferentCheckpoints() {
+        writeTransaction("first");
+        long commonId = simulation.publishCheckpoint();
+        writeTransaction("second");
+        shards.get(0).skipNextCheckpoint();
+        simulation.publishCheckpoint();
+        SimulatedClient ana = simulation.connectClient("ana");
+        simulation.advanceTime(10_000);
+        checkState(ana.client.getCheckpointId() == commonId, "The client lacks commonId=%s.", commonId);
+        int readCount = simulation.cluster.getStorageReadCount();
+
+        simulation.advanceTime(10_000);
+
+        assertThat(simulation.cluster.getStorageReadCount()).isEqualTo(readCount);
     }
 
     /** Writes to three buckets, and to the lookup that selects one of them. */

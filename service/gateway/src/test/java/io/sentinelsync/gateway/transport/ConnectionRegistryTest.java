@@ -1,8 +1,10 @@
 package io.sentinelsync.gateway.transport;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionRegistryTest {
     private static final int SOCKET_LIMIT = 1000;
@@ -90,6 +93,34 @@ class ConnectionRegistryTest {
 
         // The notices are 5 ms apart.
         assertThat(channels.stream().filter(channel -> !channel.isOpen())).hasSize(201);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A WebSocket has 30 s for its request, although an HTTP request has 65 s.",
+            withExceptions = AssertionError.class)
+    void keepsWebSocketThatNeeds45SecondsForItsRequest() {
+        EmbeddedChannel channel = openSocket();
+        var uploadLimiter = new UploadLimiter(channel, context);
+        HttpRequestHandler.addHttpHandlers(channel, context, uploadLimiter, () -> null);
+        var upgrade = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/sync/stream");
+        upgrade.headers()
+                .set("Connection", "Upgrade")
+                .set("Upgrade", "websocket")
+                .set("Sec-WebSocket-Key", "AAAAAAAAAAAAAAAAAAAAAA==");
+        RSocketHandler.upgradeChannel(
+                channel,
+                upgrade,
+                null,
+                context,
+                uploadLimiter,
+                new RequestQueue(channel.eventLoop(), System::nanoTime));
+        advanceTime(channel, 20);
+        checkState(channel.isOpen(), "The upgrade has failed.");
+
+        advanceTime(channel, 25);
+
+        assertThat(channel.isOpen()).isTrue();
     }
 
     private List<EmbeddedChannel> openStreams() {

@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The served rules fill the buckets {@code retired*} and {@code kept*}, and the staged ones {@code kept*} and {@code added*}. */
 class StagedEvaluationTest {
@@ -49,6 +51,20 @@ class StagedEvaluationTest {
             assertThat(countDocuments(document, LAYOUT::servesBucket)).isEqualTo(1);
             assertThat(countDocuments(document, LAYOUT::stagesBucket)).isEqualTo(1);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Rows that exceed the limits only together get the same mark as a rejection by the staged rules.",
+            withExceptions = AssertionError.class)
+    void reportsNoRejectionIfEachVersionFitsAlone() {
+        EvaluatedDocument document = evaluateDocument(
+                createRows("retired", Bytes.wrap(new byte[15 << 20]), 1),
+                createRows("added", Bytes.wrap(new byte[15 << 20]), 1));
+
+        assertThat(new BinaryReader(IndexRecords.encodeDisputeCause(document.indexRecord())).readString())
+                .as("the cause that holds the deployment")
+                .isEmpty();
     }
 
     private static long countDocuments(EvaluatedDocument document, Predicate<String> includesBucket) {

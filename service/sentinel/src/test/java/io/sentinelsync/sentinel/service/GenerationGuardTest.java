@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +11,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.ProgressGeneration;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
@@ -135,18 +137,23 @@ class GenerationGuardTest {
         assertThat(restarted.getLowerBound()).isZero();
     }
 
-    /** The limit: the sentinel equals that after a power loss before which the stream lagged by one bump. */
+    /** The sentinel equals that after a power loss before which the stream lagged by one bump. */
     @Test
-    void cannotDetectBackupOfCurrentProgressGeneration() {
+    @ExpectedToFail(
+            value =
+                    "Nothing records the checkpoints that were published since the last increment of the progress generation.",
+            withExceptions = AssertionError.class)
+    void withholdsOldCheckpointsAfterRestoreOfBackupOfCurrentProgressGeneration() {
         original.metadata.update(ProgressGeneration::incrementGeneration);
         backup = original.metadata.getView();
-        original.writeBump();
+        long lostId = original.writeBump().getCheckpointId();
         Node restored = startFromBackup();
 
         restored.guard.refreshState();
+        restored.guard.refreshState();
 
-        assertThat(restored.findRefusalCode("north")).isNull();
-        assertThat(restored.getLowerBound()).isZero();
+        checkState(restored.findRefusalCode("north") == null, "The rule set is not served.");
+        assertThat(restored.getLowerBound()).isGreaterThanOrEqualTo(lostId);
     }
 
     @Test
@@ -494,6 +501,26 @@ class GenerationGuardTest {
         restored.guard.refreshState();
 
         assertThat(restored.findRefusalCode("north")).isEqualTo("METADATA_UNVERIFIED");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The sentinel counts no command that leaves the rules unchanged, so its loss is neither held nor reported.",
+            withExceptions = AssertionError.class)
+    void reportsPauseThatMetadataHasLost() {
+        StreamId streamId =
+                backup.get(RuleSetRecord.TABLE.getKey("north")).orElseThrow().activeStream();
+        original.metadata.update(
+                (metadataView, changes) -> PausedStreams.setPaused(metadataView, changes, streamId, true));
+        original.recordChanges();
+        Node restored = startFromBackup();
+
+        restored.guard.refreshState();
+        restored.guard.refreshState();
+
+        checkState(restored.generations.isVerified(), "The metadata was not compared with the sentinel.");
+        assertThat(restored.eventCodes).isNotEmpty();
     }
 
     private Node startFromBackup() {

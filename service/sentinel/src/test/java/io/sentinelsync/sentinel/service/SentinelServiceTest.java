@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three services with real RPC, on a sentinel and metadata in memory. */
 class SentinelServiceTest {
@@ -277,9 +279,13 @@ class SentinelServiceTest {
         await().atMost(TIMEOUT).until(preferredWriter.service::isReady);
     }
 
-    /** The limit of A6: the nodes observe what they would after a failover of the source. */
+    /** Assumption A6 excludes this case. */
     @Test
-    void writesStampsToExactCopyThatAllNodesReach() {
+    @ExpectedToFail(
+            value =
+                    "The nodes observe what they would after a failover of the source; see journal/bugs/source/bug-node-routed-to-copy.md",
+            withExceptions = AssertionError.class)
+    void writesNoStampToExactCopyThatAllNodesReach() {
         confirmRequest(1);
         FakeSentinelStore.Database copy = reconnectToCopy(nodes);
 
@@ -290,8 +296,8 @@ class SentinelServiceTest {
                             .allMatch(node -> node.service.findRefusal().isPresent());
         });
 
-        assertThat(getWrittenNonces(copy)).contains(2L);
-        assertThat(getWrittenNonces(database)).doesNotContain(2L);
+        checkState(!getWrittenNonces(database).contains(2L), "A node still reaches the original.");
+        assertThat(getWrittenNonces(copy)).doesNotContain(2L);
     }
 
     @Test
@@ -504,6 +510,27 @@ class SentinelServiceTest {
 
         await().atMost(TIMEOUT).until(() -> getWrittenNonces(copy).contains(2L));
         assertThat(getWrittenNonces()).doesNotContain(2L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the periodic read reports a refused password, and its pooled connection stays authenticated.",
+            withExceptions = AssertionError.class)
+    void reportsPasswordThatOnlyWriterIsRefusedFor() {
+        confirmRequest(1);
+        var refusalCount = new AtomicInteger();
+        nodes.forEach(node -> node.store.beforeWrite = () -> {
+            refusalCount.incrementAndGet();
+            throw new SourceException(SourceError.SOURCE_ACCESS_DENIED, "Authentication failed.");
+        });
+
+        // With more refusals than nodes, one node has handled its first.
+        await().atMost(TIMEOUT).until(() -> {
+            requester.service.requestCheckpoint("default", 1, 2);
+            return refusalCount.get() > nodes.size();
+        });
+
+        assertThat(nodes).anyMatch(node -> node.service.findSourceProblem().isPresent());
     }
 
     private FakeSentinelStore.Database reconnectToCopy(List<Node> reconnectedNodes) {

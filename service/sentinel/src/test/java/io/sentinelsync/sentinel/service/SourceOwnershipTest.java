@@ -1,5 +1,6 @@
 package io.sentinelsync.sentinel.service;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -34,6 +35,7 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several clusters on one source database. */
 class SourceOwnershipTest {
@@ -218,9 +220,12 @@ class SourceOwnershipTest {
         assertThat(newcomer.writeBump().getCheckpointCounter()).isGreaterThan(highestCounter);
     }
 
-    /** The limit: the disks, the source and both clocks equal those of a restart that happened an hour earlier. */
     @Test
-    void movesOnlyAboveClocksThatAreBehindLostHistory() {
+    @ExpectedToFail(
+            value =
+                    "The disks, the source and both clocks equal those of an earlier restart; see journal/bugs/source/bug-wrong-clock-at-takeover.md",
+            withExceptions = AssertionError.class)
+    void movesAboveLostHistoryWhileClocksAreBehind() {
         Bytes backup = owner.writeBump().toBytes();
         SentinelEpoch backupEpoch = owner.getEpoch();
         owner.updater.fenceAtClock().join();
@@ -233,8 +238,8 @@ class SourceOwnershipTest {
         long clockId = restored.updater.fenceAtClock().join();
 
         SentinelDocument written = restored.writeBump();
-        assertThat(written.getCheckpointId()).isGreaterThan(clockId);
-        assertThat(written.getCheckpointCounter()).isLessThan(lostCounter);
+        checkState(written.getCheckpointId() > clockId, "The bump is not above clockId=%s.", clockId);
+        assertThat(written.getCheckpointCounter()).isGreaterThan(lostCounter);
     }
 
     @Test
@@ -305,6 +310,25 @@ class SourceOwnershipTest {
 
         assertThatThrownBy(() -> newcomer.takeOverSource(SentinelEpoch.NONE, false, () -> {}))
                 .hasMessageContaining("time=1970");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cluster on copies of another's disks has its ID, so both write the sentinel.",
+            withExceptions = AssertionError.class)
+    void refusesOneOfTwoClustersWithCopiesOfTheSameDisks() {
+        owner.writeBump();
+        var copiedMetadata = new FakeMetadata();
+        copiedMetadata.restoreBackup(owner.metadata.getView());
+        var clone = new Cluster(1, copiedMetadata);
+
+        assertThatThrownBy(() -> {
+                    for (int count = 0; count < 10; count++) {
+                        clone.writeBump();
+                        owner.writeBump();
+                    }
+                })
+                .matches(failure -> ServiceException.hasCode(failure, SentinelError.SOURCE_OWNED));
     }
 
     private final class Cluster {

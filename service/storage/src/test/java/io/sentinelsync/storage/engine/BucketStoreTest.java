@@ -472,6 +472,27 @@ class BucketStoreTest {
                 .hasMessageContaining("bucket storage has format version 99");
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The horizon stays at the served checkpoint, so versions that no checkpoint can show are kept until the re-snapshot ends.",
+            withExceptions = AssertionError.class)
+    void deletesVersionsThatAreReplacedDuringResnapshot() {
+        int rowBytes = 50_000;
+        long checkpointId = publishRows(1);
+        for (int version = 0; version < 100; version++) {
+            model.putRow(BUCKET, 0, rowBytes);
+            store.applyEntry(model.commitEntry(false));
+        }
+
+        compactStore(checkpointId, 0);
+        store.flush();
+        new PackCollector(store).collectGarbage();
+        store.reclaimDiskSpace();
+
+        assertThat(store.getDiskBytes()).isLessThan(10L * rowBytes);
+    }
+
     private ModelClient syncClientBeforeRemove() {
         model.putRow(BUCKET, 0, 10);
         model.putRow(BUCKET, 1, 10);

@@ -39,6 +39,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -480,6 +481,27 @@ class FeedTest {
                     assertThat(received.rowKey().array().length).isEqualTo(3);
                     assertThat(received.data().array().length).isEqualTo(2);
                 });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A storage node that reaches only a founder with an old disk trusts it after a timeout, and discards its copy.",
+            withExceptions = AssertionError.class)
+    void keepsPartitionFeedThatIsAheadOfOldFounderWhileNoOtherMemberAnswers() {
+        commitEntry(StreamState.STREAMING, "x");
+        members.get(0).appendEntry(StreamState.STREAMING, "x");
+        failedAddresses.add(members.get(0).rpc.getAddress());
+        members.get(0).rpc.close();
+        resumeSecondMemberAlone(1, 2);
+
+        subscribePartitionOf("x", new LogPosition(2, 2));
+
+        assertThatCode(() -> await().during(TIMEOUT)
+                        .atMost(TIMEOUT.multipliedBy(2))
+                        .failFast(() -> assertThat(events).isEmpty())
+                        .until(events::isEmpty))
+                .doesNotThrowAnyException();
     }
 
     private List<Address> listAddresses() {
