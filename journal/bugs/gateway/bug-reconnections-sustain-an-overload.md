@@ -8,3 +8,8 @@
   `RetryPolicy` waits an eighth of the time since the first attempt, up to 0.5 s, and `ReadRetryTimer` doubles the interval of storage retries up to 1 s.
 - **Tests.** `AdmissionQueueTest` on a virtual clock, `GatewayLimitsTest.holdsRefusalAtLimitOfNode`, `RetryDelayTest`, and `SdkAdmissionIT` with the Node SDK over HTTP and WebSocket.
 - **Cost.** See the design. A read of the metadata or of a head can end up to an eighth of an outage later.
+
+## A connect whose first read hangs
+
+With `failure_timeout: 1s`, a second model tester's connects got no byte for 37 to 45 s after the loss of a quorum. A started session expired only once a read had failed, and the reads' timeouts scale with that setting.
+Every session now leaves the queue after 26 s. `AdmissionQueueTest.refusesClientWhoseFirstReadHangsBeforeItsTimeout` failed without that.

@@ -48,6 +48,9 @@ final class AdmissionQueue {
 
     static final long MAX_JITTER_NANOS = SECONDS.toNanos(4);
 
+    /** Still below that timeout, which the timeouts of the reads need not be. */
+    private static final long MAX_START_NANOS = SECONDS.toNanos(26);
+
     /** A session whose bucket is unavailable must not keep out the others. This is the timeout of a storage read. */
     static final long SLOT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
@@ -280,7 +283,7 @@ final class AdmissionQueue {
     }
 
     /**
-     * A session that has started continues, unless it only probes an outage: in a long queue, every session is about to expire at its
+     * A session that has started gets until {@link #MAX_START_NANOS}, unless it only probes an outage: in a long queue, every session is about to expire at its
      * start. The jitter keeps clients that connected together from returning together.
      */
     private void failExpiredSessions(long nowNanos) {
@@ -288,7 +291,9 @@ final class AdmissionQueue {
                 .takeWhile(entry -> nowNanos - entry.queuedAtNanos >= MIN_WAIT_NANOS)
                 .filter(entry -> nowNanos - entry.queuedAtNanos
                         >= MIN_WAIT_NANOS + Math.floorMod(entry.session.getUserKey(), MAX_JITTER_NANOS))
-                .filter(entry -> entry.priorityClass.waitingEntries.contains(entry) || findOutage(entry) != null)
+                .filter(entry -> entry.priorityClass.waitingEntries.contains(entry)
+                        || findOutage(entry) != null
+                        || nowNanos - entry.queuedAtNanos >= MAX_START_NANOS)
                 .toList();
         for (Entry entry : expiredEntries) {
             Outage outage = findOutage(entry);

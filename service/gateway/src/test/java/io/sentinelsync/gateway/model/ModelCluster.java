@@ -75,6 +75,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final Multiset<String> pageReadsByBucket = HashMultiset.create();
     private final List<Runnable> headReadActions = new ArrayList<>();
     private volatile MetadataView metadata = MetadataView.EMPTY;
+    public volatile boolean areMetadataReadsHung;
     private volatile boolean isReachable = true;
     private volatile boolean areFeedsLive = true;
     private volatile MetadataRoute route = MetadataRoute.DIRECT;
@@ -402,6 +403,9 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
 
     @Override
     public CompletableFuture<MetadataView> readLatest() {
+        if (areMetadataReadsHung) {
+            return new CompletableFuture<>();
+        }
         return callRemotely(() -> {
             checkAvailable(route != MetadataRoute.UNKNOWN);
             return getView();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayLimits;
 import io.sentinelsync.gateway.model.ModelStream;
 import io.sentinelsync.rpc.RpcError;
@@ -128,6 +129,20 @@ class AdmissionQueueTest {
         assertThat(clients).anyMatch(SimulatedClient::isConnected).anyMatch(client -> !client.isConnected());
         simulation.deliverMessages();
         assertThat(clients).noneMatch(SimulatedClient::isConnected);
+    }
+
+    /** A long failure timeout makes the first read fail only after the SDK's own timeout. */
+    @Test
+    void refusesClientWhoseFirstReadHangsBeforeItsTimeout() {
+        simulation.cluster.areMetadataReadsHung = true;
+        SimulatedClient client = connectClient("ana", 0);
+        client.expectedError = GatewayError.GATEWAY_UNAVAILABLE;
+
+        simulation.advanceTime(20_000);
+        assertThat(client.isConnected()).isTrue();
+        simulation.advanceTime(7_000);
+
+        assertThat(client.isConnected()).isFalse();
     }
 
     @Test
