@@ -18,6 +18,8 @@ Excess clients were not refused either: their streams took the last connections,
 A second model tester then filled the requests' share with idle keep-alive connections: 400 edits took a median of 54 s. A response now closes its connection while the clients have more than the streams' share.
 `timeout http-keep-alive 1s` also worked, but costs a TLS handshake for most requests at any load.
 
-**Test.** `LoadBalancerLimitIT`. Both tests failed with the earlier files.
+A third filled it with the requests that nodes now [hold during a snapshot](bug-snapshot-fails-requests-at-once.md): 160 of 200 requests of a healthy rule set were reset. The requests for one path now take no more connections than they leave free, which needs no further number.
+
+**Test.** `LoadBalancerLimitIT`. Each of its three tests failed with the files before its fix.
 
 **Cost.** A fleet needs 2.25 instead of 2 descriptors for each client. A node that fails while HAProxy lacks sockets is noticed later.

@@ -40,6 +40,7 @@ class LoadBalancerLimitIT {
 
     private final int port = FreePorts.allocatePort();
     private final AtomicInteger firstProbeCount = new AtomicInteger();
+    private final AtomicInteger heldCount = new AtomicInteger();
 
     @TempDir
     Path directory;
@@ -63,6 +64,24 @@ class LoadBalancerLimitIT {
         }
         waitForProbes(OBSERVED_PROBE_COUNT);
         assertThat(readLog()).doesNotContain("is DOWN");
+    }
+
+    /** The mock nodes hold the requests of the rule set {@code held}, as a node does during a snapshot. */
+    @Test
+    void keepsConnectionsForOtherRuleSetWhileOneHoldsItsRequests() throws Exception {
+        startLoadBalancer(UnaryOperator.identity());
+
+        for (int index = 0; index < DESCRIPTOR_LIMIT / 2; index++) {
+            int expectedCount = heldCount.get() + 1;
+            Socket socket = writeRequest("/rule-sets/held/write-checkpoint2.json");
+            await().atMost(TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> heldCount.get() == expectedCount
+                            || socket.getInputStream().available() > 0);
+        }
+
+        assertThat(sendRequest("/write-checkpoint2.json")).isEqualTo("HTTP/1.1 200 OK");
     }
 
     /** The probes of the second node cannot bind to their source address, which is the port of the clients. */
@@ -102,10 +121,14 @@ class LoadBalancerLimitIT {
 
     /** Returns the status line, and leaves the connection open. */
     private String sendRequest(String path) throws IOException {
+        return new BufferedReader(new InputStreamReader(writeRequest(path).getInputStream(), US_ASCII)).readLine();
+    }
+
+    private Socket writeRequest(String path) throws IOException {
         Socket socket = openSocket();
         socket.getOutputStream()
                 .write("GET %s HTTP/1.1\r\nHost: sync\r\n\r\n".formatted(path).getBytes(US_ASCII));
-        return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII)).readLine();
+        return socket;
     }
 
     private Socket openSocket() throws IOException {
@@ -125,6 +148,7 @@ class LoadBalancerLimitIT {
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().flush();
         });
+        server.createContext("/rule-sets/held", exchange -> heldCount.incrementAndGet());
         server.start();
         resources.register(() -> server.stop(0));
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
