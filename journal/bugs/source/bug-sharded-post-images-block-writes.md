@@ -6,4 +6,5 @@
 - **Fix.** The service sends `collMod` only after the transactions that `$currentOp` lists have ended. If they outlast 500 ms, it reports `POST_IMAGES_PENDING` and tries again.
 - **Test.** `ShardedSourceIT.enablesNoPostImagesWhileEarlierTransactionIsOpen` failed without the fix.
 - **Cost.** A long transaction on any collection postpones the change, because MongoDB does not report a transaction's collections.
+- **A regression.** Each retry first waited for the transactions of its own time, so a second model tester stopped all confirmations with overlapping transactions in another database. Retries now wait only for those of the first attempt. `enablesPostImagesAlthoughTransactionsOfAnotherCollectionOverlap` failed without that.
 - **Limit.** A long transaction that begins between the first listing and the lock request still blocks the writes.

@@ -34,6 +34,10 @@ final class PostImageEnabler {
     private final Cache<Catalog.Entry, Boolean> recentTimeouts =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
 
+    /** The transactions that were open at the first attempt for a collection, and still were at the last. */
+    private final Cache<Catalog.Entry, Set<Long>> awaitedTransactions =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
     /**
      * Enables post-images on each of {@code entries} that lacks them, and fails if the user may not.
      *
@@ -61,15 +65,24 @@ final class PostImageEnabler {
     }
 
     /**
-     * Returns whether the transactions that are open now end within the time limit. A source shard would wait for them without one.
-     * Waiting for a moment without any transaction would never end on a busy source.
+     * Returns whether the transactions that were open at the first attempt end within the time limit. A source shard would wait for them
+     * without one. MongoDB does not name a transaction's collections, so a wait for later ones too would never end on a busy source.
      */
-    private static boolean waitForOpenTransactions(Catalog catalog) {
+    private boolean waitForOpenTransactions(Catalog catalog, Catalog.Entry entry) {
         Stopwatch elapsed = Stopwatch.createStarted();
         Set<Long> transactionIds = new HashSet<>(catalog.listOpenTransactions());
+        Set<Long> earlierIds = awaitedTransactions.getIfPresent(entry);
+        if (earlierIds != null) {
+            transactionIds.retainAll(earlierIds);
+        }
         while (!transactionIds.isEmpty() && elapsed.elapsed().toMillis() < SHARDED_MAX_TIME_MILLIS) {
             Uninterruptibles.sleepUninterruptibly(TRANSACTION_POLL_INTERVAL);
             transactionIds.retainAll(catalog.listOpenTransactions());
+        }
+        if (transactionIds.isEmpty()) {
+            awaitedTransactions.invalidate(entry);
+        } else {
+            awaitedTransactions.put(entry, transactionIds);
         }
         return transactionIds.isEmpty();
     }
@@ -78,7 +91,7 @@ final class PostImageEnabler {
         if (recentTimeouts.getIfPresent(entry) != null) {
             return false;
         }
-        if (catalog.getDialect() == SourceDialect.SHARDED_MONGODB && !waitForOpenTransactions(catalog)) {
+        if (catalog.getDialect() == SourceDialect.SHARDED_MONGODB && !waitForOpenTransactions(catalog, entry)) {
             recentTimeouts.put(entry, true);
             return false;
         }

@@ -361,6 +361,29 @@ class ShardedSourceIT {
     }
 
     @Test
+    void enablesPostImagesAlthoughTransactionsOfAnotherCollectionOverlap() {
+        cluster.shardCollection(database, "parts", "region");
+        MongoCollection<Document> invoices =
+                cluster.getApplication().getDatabase(database).getCollection("invoices");
+        invoices.insertOne(new Document());
+        CollectionFilter filter = CollectionFilter.of(List.of("parts"), List.of());
+        try (ClientSession first = cluster.getApplication().startSession();
+                ClientSession second = cluster.getApplication().startSession()) {
+            first.startTransaction();
+            invoices.insertOne(first, new Document());
+            assertThat(source.listCollections(filter).postImageTimeout()).isNotNull();
+
+            second.startTransaction();
+            invoices.insertOne(second, new Document());
+            first.commitTransaction();
+
+            pollInSameThread().until(() -> source.listCollections(filter).postImageTimeout() == null);
+            // This fails if the wait has outlasted the transaction.
+            second.commitTransaction();
+        }
+    }
+
+    @Test
     void namesUnavailableConfigServer(@TempDir Path directory) throws IOException {
         try (ShardedMongo failing = ShardedMongo.start(directory, 1, 1);
                 MongoSource checked = MongoSource.connect(
