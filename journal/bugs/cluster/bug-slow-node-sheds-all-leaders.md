@@ -8,3 +8,10 @@
   A leader that `BacklogTracker` finds to be catching up neither moves for slowness nor returns to its preferred node. [The options](../../cluster/slow-nodes.md#who-moves-the-leaders).
 - **Tests.** `LeaderMovePlannerTest`, `BacklogTrackerTest` and `PlacementControllerTest.coordinatorMovesLeadersOffSlowNodeOnceTheyHaveNoBacklog`.
 - **Cost.** A slow node sheds about two leaders a second at best, and none without a metadata quorum or below feature level 7.
+
+## A constant lag looked like a falling one
+
+A second model tester delayed the source by 1.5 s, and a leader with a slow disk then handed over after 13 to over 60 s instead of 3. Any earlier sample above the present one had counted as catching up.
+The lag's minimum must now fall by a second. `BacklogTrackerTest.ignoresConstantLagThatFluctuates` failed without that.
+
+The same tester showed that a slow node keeps its leaders for as long as one node runs release 0.6. That remains, and ends with the upgrade.

@@ -14,8 +14,10 @@ final class BacklogTracker {
     /** A stream with less lag is current. */
     private static final long MIN_LAG_NANOS = SECONDS.toNanos(1);
 
-    /** The measured lag falls in steps and rises between them, so it is compared with its maximum in this time. */
+    /** The measured lag falls in steps and rises between them, so its recent minimum is compared with that of the rest of this time. */
     private static final long WINDOW_NANOS = SECONDS.toNanos(10);
+
+    private static final long RECENT_NANOS = SECONDS.toNanos(3);
 
     private static final long MAX_IDLE_NANOS = SECONDS.toNanos(2);
 
@@ -38,14 +40,24 @@ final class BacklogTracker {
             receivedCounter = health.receivedCounter();
         }
         samples.removeIf(sample -> nowNanos - sample.sampledAtNanos() > WINDOW_NANOS);
-        boolean isLagFalling = samples.stream().anyMatch(sample -> sample.lagNanos() > health.lagNanos());
         samples.add(new Sample(health.lagNanos(), nowNanos));
+        // A constant lag fluctuates, so a fall must have the size of a backlog. A new leader has no earlier sample yet.
+        boolean isLagFalling = findMinLag(false, nowNanos) - findMinLag(true, nowNanos) >= MIN_LAG_NANOS;
         // The lag cannot fall before the next sentinel event, and a successor would read all events since the last one
         // again.
         boolean isBetweenSentinels =
                 nowNanos - counterChangedAtNanos >= MIN_LAG_NANOS && nowNanos - deliveredAtNanos < MAX_IDLE_NANOS;
         isReducingBacklog =
                 (health.lagNanos() >= MIN_LAG_NANOS || !hasObservedBarrier) && (isLagFalling || isBetweenSentinels);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if that part of the window has no sample. */
+    private long findMinLag(boolean isRecent, long nowNanos) {
+        return samples.stream()
+                .filter(sample -> (nowNanos - sample.sampledAtNanos() < RECENT_NANOS) == isRecent)
+                .mapToLong(Sample::lagNanos)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     boolean isReducingBacklog() {

@@ -31,6 +31,12 @@ class BacklogTrackerTest {
     }
 
     @Test
+    void ignoresConstantLagThatFluctuates() {
+        assertThat(recordSamples(millis -> 1500 + millis % 1250, millis -> millis, millis -> millis))
+                .containsOnly(false);
+    }
+
+    @Test
     void ignoresLeaderThatReceivesNothing() {
         assertThat(recordSamples(millis -> 60_000 + millis, millis -> 7, millis -> 0))
                 .containsOnly(false);
