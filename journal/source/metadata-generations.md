@@ -53,6 +53,6 @@ The others keep an old founder's log from replacing the majority's, which Raft d
 
 ## Limits
 
-- A restore that includes the sentinel leaves no evidence (`holdsRestoreThatIncludesSentinel`, expected to fail). A deleted one [causes a hold](../bugs/rules/bug-restore-without-sentinel-not-held.md).
+- A restore that includes the sentinel leaves no evidence (`holdsRestoreThatIncludesSentinel`, expected to fail). Nor does [a deleted one](../bugs/rules/bug-restore-without-sentinel-not-held.md).
 - A backup from the middle of a deployment was not held at first; see [its fix](../bugs/rules/bug-restore-during-deployment-not-held.md).
 - A deployment that omits `--audience` keeps the restored one if that is the default. The command prints it in a warning.

@@ -1,11 +1,13 @@
-# A restore without the sentinel served revoked rules
+# A restore without the sentinel serves revoked rules (open)
 
 - **Found by** a review by a model.
-- **Symptom.** The nodes were restored from backups, and the sentinel was deleted or not restored with the source. Revoked rules served again, without a hold.
-- **Cause.** A missing sentinel counted as one that shows no lost deployment.
-- **Fix.** A node that repairs a sentinel without a rules generation, before any node has compared it, holds every rule set. An epoch of `take-over` or `move-source` is exempt, because a move to a database without a sentinel is routine.
-- **Tests.** `GenerationGuardTest.holdsBackupWhoseSentinelIsMissing*`, `OutdatedMetadataIT`.
-- **Cost.** If the sentinel is deleted while all replicators are stopped, each rule set needs `rules confirm-restore`. One new metadata key.
+- **Symptom.** The nodes are restored from backups, and the sentinel is deleted or not restored with the source. Revoked rules serve again, without a hold, also after `move-source` or `metadata restore`.
+- **Cause.** A missing sentinel counts as one that shows no lost deployment.
+- **Failed attempt.** A node that repaired a missing sentinel before it had verified the metadata held every rule set. That was reverted, because it stopped clusters that nobody had restored:
+  - A deleted sentinel and the restart of one node sufficed. `RestoredMetadataTest.holdsNoRuleSetWhileWritersLagRestartAndRepair` failed for every seed. The wrong assumption was that an unverified node implies an unverified cluster.
+  - An independent model tester found that `move-source` to a copy without the sentinel was held. Its exemption had never been implemented, and would have exempted a restore into another database too.
+- **Not tried.** Asking every peer for its verification before the repair. Restarts in quick succession can still leave no verified node, and a move after a stop of all nodes still equals a restore.
 - **Rejected.** Holding at the first read. One node with a wrong address would stop the cluster.
-- **Not fixed.** If the sentinel is restored with the nodes, every disk and the source equal those after a power loss at the time of the backup, so no node can tell the two apart (`holdsRestoreThatIncludesSentinel`, expected to fail).
-  Holding after a long downtime would make every long outage manual. A generation that clients report fails if a revoked client connects first. `metadata restore` without a sentinel is not held either.
+- **Tests.** `GenerationGuardTest.holdsBackupWhoseSentinelIsMissing` and `holdsRestoreThatIncludesSentinel`, both expected to fail.
+- **A sentinel that is restored with the nodes.** Every disk and the source equal those after a power loss at the time of the backup, so no node can tell the two apart.
+  Holding after a long downtime would make every long outage manual. A generation that clients report fails if a revoked client connects first.

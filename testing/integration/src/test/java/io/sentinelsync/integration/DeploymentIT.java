@@ -148,7 +148,8 @@ class DeploymentIT {
     @Test
     @Order(3)
     void confirmsWhileTheStreamForRollbackIsBrokenAndRollsBackOnceItIsRepaired() throws IOException {
-        runCommand(formatDeploy("query: SELECT _id AS id, name, stock_count FROM parts", "queries: []"));
+        runCommand(formatDeploy("query: SELECT _id AS id, name, stock_count FROM parts", "queries: []")
+                + " --accept-row-loss");
         syncClient.waitForValues(PART_COUNT, "0");
         replacePartsWithView();
 

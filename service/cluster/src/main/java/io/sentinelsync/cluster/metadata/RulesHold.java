@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * set serves nobody while it routes any user to rules that the operator has not deployed since.
  *
  * @param restoredGeneration the generation that the restored metadata or export had
- * @param sentinelGeneration the sentinel's generation, which is 0 if it was missing
+ * @param sentinelGeneration the sentinel's generation, or {@code restoredGeneration} if the backup is from the middle of a deployment
  * @param deployments what the operator has deployed or confirmed since the hold began
  */
 public record RulesHold(long restoredGeneration, long sentinelGeneration, List<DeployedRules> deployments) {
@@ -60,15 +60,6 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
         }
     }
 
-    /** Holds every rule set after a start that has found no rules generation in the sentinel, although the metadata has one. */
-    public static void holdUnverifiable(MetadataView metadata, MetadataChanges changes) {
-        long generation = Generations.readFrom(metadata).rules();
-        if (generation > 0) {
-            var hold = new RulesHold(generation, 0, List.of());
-            metadata.list(RuleSetRecord.TABLE).forEach(routing -> changes.put(TABLE.getKey(routing.name()), hold));
-        }
-    }
-
     /** Returns whether not even a rollback can route a user of {@code ruleSet} to the restored rules, so that this record can be removed. */
     public boolean isObsolete(MetadataView metadata, String ruleSet) {
         return metadata.get(RuleSetRecord.TABLE.getKey(ruleSet))
@@ -107,9 +98,7 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
             return "the metadata was restored with rulesGeneration=%d, but the source has recorded rulesGeneration=%d"
                     .formatted(restoredGeneration, sentinelGeneration);
         }
-        return sentinelGeneration == restoredGeneration
-                ? "the metadata was restored from the middle of a deployment"
-                : "the sentinel was missing when the nodes started, so a restore from backups cannot be ruled out";
+        return "the metadata was restored from the middle of a deployment";
     }
 
     private static Stream<DeployedRules> listRules(

@@ -6,7 +6,6 @@ import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.Generations;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
-import io.sentinelsync.cluster.metadata.MetadataKey;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHold;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * lacks, or has stored the holds for such a change. It stays verified until its generations decrease. Thread-safe.
  */
 public final class GenerationGuard {
-    /** The last epoch that an operator has started, by a takeover or a move of the source. */
-    private static final MetadataKey<Long> TAKEOVER_EPOCH_KEY = new MetadataKey<>("takeover-epoch", Long.class);
-
     private final Metadata metadata;
     private final EventLog eventLog;
     private final AtomicBoolean isComparingProgress = new AtomicBoolean();
@@ -170,15 +166,7 @@ public final class GenerationGuard {
         MetadataView latest = compareWithLatest(recorded).join();
         if (!isVerified()) {
             // The lost sentinel can have been that of a cluster which took over the source while this one was stopped.
-            metadata.update((metadataView, changes) -> {
-                        withholdEarlierCheckpoints(metadataView, changes, epoch);
-                        // The first epoch has no earlier sentinel, and an operator who takes over expects none.
-                        if (recorded.rules() == 0
-                                && epoch.epoch()
-                                        > metadataView.get(TAKEOVER_EPOCH_KEY).orElse(1L)) {
-                            RulesHold.holdUnverifiable(metadataView, changes);
-                        }
-                    })
+            metadata.update((metadataView, changes) -> withholdEarlierCheckpoints(metadataView, changes, epoch))
                     .join();
         }
         return Generations.readFrom(latest).computeMaximum(recorded);
@@ -189,13 +177,7 @@ public final class GenerationGuard {
      *
      * @param isForeign whether another cluster wrote {@code observed}. It can be a successor that has revoked access since
      */
-    void adoptAtTakeover(
-            MetadataView latest,
-            MetadataChanges changes,
-            @Nullable Bytes observed,
-            boolean isForeign,
-            SentinelEpoch successor) {
-        changes.put(TAKEOVER_EPOCH_KEY, successor.epoch());
+    void adoptAtTakeover(MetadataView latest, MetadataChanges changes, @Nullable Bytes observed, boolean isForeign) {
         Generations recorded = SentinelGenerations.readFrom(observed);
         if (!isForeign || !SentinelGenerations.hasSameRules(observed, latest)) {
             RulesHold.holdIfOutdated(latest, changes, recorded.rules());

@@ -101,7 +101,7 @@ public final class SourceTakeover {
                     SentinelEpoch successor =
                             SentinelEpoch.readFrom(metadataView).createSuccessor(usedEpoch, usedCounter);
                     changes.put(SentinelEpoch.KEY, successor);
-                    guard.getGenerationGuard().adoptAtTakeover(metadataView, changes, observed, isForeign, successor);
+                    guard.getGenerationGuard().adoptAtTakeover(metadataView, changes, observed, isForeign);
                     if (hasOtherOwner) {
                         GenerationGuard.withholdEarlierCheckpoints(metadataView, changes, successor);
                     }

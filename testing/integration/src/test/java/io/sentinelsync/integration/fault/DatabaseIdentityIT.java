@@ -246,13 +246,6 @@ class DatabaseIdentityIT extends FaultClusterFixture {
         assertThat(stream.path("reason").asText()).contains(command);
 
         assertThat(runOnCluster(command)).contains("re-snapshots from database=renamed");
-        await().atMost(TIMEOUT)
-                .until(() -> cluster.getAdmin()
-                        .getStatus()
-                        .path("problems")
-                        .toString()
-                        .contains("the sentinel was missing"));
-        runOnCluster("rules confirm-restore");
 
         assertThat(confirmEdit().operationCount() - initial.operationCount()).isEqualTo(2);
     }

@@ -98,9 +98,6 @@ class OutdatedMetadataIT extends FaultClusterFixture {
         getSentinels().deleteMany(Filters.empty());
 
         startNodes(List.of(FOUNDER));
-        waitForProblem("the sentinel was missing");
-        checkRefusal(RULE_SET, "RULES_OUTDATED");
-        CommandResult.runCommand("rules confirm-restore --directory " + clusterDirectory);
         syncClient = connectClient();
         await().atMost(TIMEOUT).until(() -> !syncClient.getCheckpoints().isEmpty() || hasAdmittedClient());
         runStreamCommand("resume");
