@@ -5,4 +5,4 @@
 - **Cause.** The command confirmed whatever the backup was serving, not what the operator had requested.
 - **Fix.** It confirms the rules that all users get without a further command, and the hold lasts until they have them. A restored staging continues meanwhile, and a migration moves its users at once.
 - **Tests.** `RequestedDeploymentTest.servesAConfirmedBackupFromAStagingOnlyAfterItsSwitch`, `DeploymentModelTest`.
-- **Cost.** Clients wait for the rest of that scan. `rules migrate abort` and another `confirm-restore` serve the earlier rules instead.
+- **Cost.** Clients wait for the rest of that scan. `rules migrate abort` serves the earlier rules instead.

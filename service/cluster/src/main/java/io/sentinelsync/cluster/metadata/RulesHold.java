@@ -1,5 +1,6 @@
 package io.sentinelsync.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sentinelsync.core.StreamId;
 import java.util.List;
 import java.util.Optional;
@@ -13,12 +14,22 @@ import java.util.stream.Stream;
  * @param restoredGeneration the generation that the restored metadata or export had
  * @param sentinelGeneration the sentinel's generation, or {@code restoredGeneration} if the backup is from the middle of a deployment
  * @param deployments what the operator has deployed or confirmed since the hold began
+ * @param confirmed whether the operator has confirmed that no command followed the backup. Releases before 0.7.0 omit it
  */
-public record RulesHold(long restoredGeneration, long sentinelGeneration, List<DeployedRules> deployments) {
+public record RulesHold(
+        long restoredGeneration,
+        long sentinelGeneration,
+        List<DeployedRules> deployments,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confirmed) {
     public static final MetadataTable<RulesHold> TABLE = new MetadataTable<>("rules-holds", RulesHold.class);
 
     /** Identifies rules by their text, because a stream that is rebuilt after a loss has the same rules under a new ID. */
     public record DeployedRules(String text, TokenPolicy tokenPolicy) {}
+
+    /** Creates a hold that is not confirmed. */
+    public RulesHold(long restoredGeneration, long sentinelGeneration, List<DeployedRules> deployments) {
+        this(restoredGeneration, sentinelGeneration, deployments, false);
+    }
 
     /** Returns the hold of {@code ruleSet} if it refuses clients now. */
     public static Optional<RulesHold> findActive(MetadataView metadata, String ruleSet) {
@@ -73,7 +84,13 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
         return new RulesHold(
                 restoredGeneration,
                 sentinelGeneration,
-                Stream.concat(kept, Stream.of(deployment)).distinct().toList());
+                Stream.concat(kept, Stream.of(deployment)).distinct().toList(),
+                confirmed);
+    }
+
+    /** Returns a confirmed hold that lasts until every user has {@code finalRules}. */
+    public RulesHold withConfirmation(DeployedRules finalRules) {
+        return new RulesHold(restoredGeneration, sentinelGeneration, List.of(finalRules), true);
     }
 
     /** Returns the cause, the effect and the remedy, for an operator. */
@@ -85,7 +102,7 @@ public record RulesHold(long restoredGeneration, long sentinelGeneration, List<D
                         deployments.isEmpty()
                                 ? "Remedy: deploy the current rules with their --audience and --required-claim. If the restored ones are current, run `sentinel-sync rules confirm-restore --rule-set %s`."
                                         .formatted(ruleSet)
-                                : "It serves again once every user is routed to rules that were deployed or confirmed since, and those have a checkpoint.");
+                                : "It serves again once every user is routed to rules that were deployed or confirmed since, and those have a checkpoint. If those were discarded, deploy the current rules.");
     }
 
     /** A stream's record lists an earlier revision until a checkpoint has a later one, so that publication is awaited too. */

@@ -19,6 +19,11 @@ public record MigrationCommand(
         @Nullable String action,
         @Nullable Double percent,
         @Nullable Double migrationSeconds) {
+    /** Returns whether this command withdraws the requested deployment. */
+    boolean isUndo() {
+        return "abort".equals(action) || "rollback".equals(action);
+    }
+
     /** Returns whether this command restores an earlier token policy, for which it needs a sample of users. */
     boolean restoresTokenPolicy(RuleSetState state) {
         return "abort".equals(action)
@@ -110,8 +115,7 @@ public record MigrationCommand(
     private RuleSetState applyToMigration(RuleSetState state) {
         Candidate candidate = state.candidate();
         RulesHistory history = state.active().getHistoryOrInitial();
-        if ((history.held() != null || history.getStaging() != null)
-                && ("abort".equals(action) || "rollback".equals(action))) {
+        if ((history.held() != null || history.getStaging() != null) && isUndo()) {
             return state.updateHistory(RulesHistory::withoutPendingDeployment);
         }
         if (history.held() != null) {

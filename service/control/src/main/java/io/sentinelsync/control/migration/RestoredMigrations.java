@@ -3,6 +3,7 @@ package io.sentinelsync.control.migration;
 import static io.sentinelsync.cluster.metadata.RuleSetRecord.ALL_USERS_PERMILLE;
 
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.RulesHistory;
 import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.cluster.metadata.RulesHold.DeployedRules;
 import io.sentinelsync.cluster.metadata.StreamRecord;
@@ -31,12 +32,27 @@ final class RestoredMigrations {
         return state.withCandidate(candidate.withMigration(migration));
     }
 
-    /** Returns what all users get without a further command, unless a check holds it. Returns nothing if they stay divided. */
-    static Optional<DeployedRules> findFinalRules(RuleSetState state) {
+    /**
+     * Confirms {@code hold} for {@code state}, which {@code metadata} must have. Returns nothing if no hold remains, because all
+     * users have their {@link #findFinalRules} or stay divided.
+     */
+    static Optional<RulesHold> confirmHold(MetadataView metadata, RuleSetState state, RulesHold hold) {
+        return findFinalRules(state)
+                .map(hold::withConfirmation)
+                .filter(pending -> pending.refusesClients(metadata, state.getName()));
+    }
+
+    /**
+     * Returns what all users get once the deployment in progress has passed its checks, or nothing if they stay divided. One that
+     * the coordinator has held counts, because it can have passed those checks before the restore.
+     */
+    private static Optional<DeployedRules> findFinalRules(RuleSetState state) {
         Candidate candidate = state.candidate();
         if (candidate == null) {
+            RulesHistory.HeldRules held = state.getHeldRules();
+            boolean hasFailedStaging = held != null && held.unchecked();
             return Optional.of(
-                    state.active().getLatestRules().staging() != null && state.getHeldRules() == null
+                    state.active().getLatestRules().staging() != null || hasFailedStaging
                             ? RequestedDeployment.fromState(state).rules()
                             : getRules(state, state.active()));
         }
@@ -48,7 +64,9 @@ final class RestoredMigrations {
                 && state.getHeldPolicyChange() == null) {
             return Optional.of(getRules(state, queued.stream()));
         }
-        return switch (state.computeFinalPermille()) {
+        RuleSetState accepted = state.withCandidate(
+                candidate.withMigration(candidate.migration().withConfirmation()));
+        return switch (accepted.computeFinalPermille()) {
             case 0 -> Optional.of(getRules(state, state.active()));
             case ALL_USERS_PERMILLE -> Optional.of(getRules(state, candidate.stream()));
             default -> Optional.empty();

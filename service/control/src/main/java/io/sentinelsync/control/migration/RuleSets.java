@@ -378,7 +378,7 @@ public final class RuleSets {
         Transition transition = updateRuleSet(
                 name,
                 new DeployedRules(rules.text(), policy),
-                true,
+                null,
                 request.partialCheckpoints(),
                 (metadataView, current) -> current.filter(state -> state.candidate() == null
                                 && listDeployedValues(state).equals(listDeployedValues(initial)))
@@ -430,7 +430,7 @@ public final class RuleSets {
 
         var deployed = new DeployedRules(stream.rulesText(), policy);
         Transition transition =
-                updateRuleSet(name, deployed, true, request.partialCheckpoints(), (metadataView, current) -> {
+                updateRuleSet(name, deployed, null, request.partialCheckpoints(), (metadataView, current) -> {
                     if (!current.map(RuleSets::listDeployedValues).equals(initial.map(RuleSets::listDeployedValues))) {
                         throw createConcurrentChangeError(name);
                     }
@@ -486,7 +486,7 @@ public final class RuleSets {
         }
         List<RequestContext> users = command.restoresTokenPolicy(initial) ? userSampler.apply(name) : List.of();
         DeployedRules identified = command.findIdentifiedRules(initial);
-        Transition transition = updateRuleSet(name, identified, false, null, (metadataView, current) -> {
+        Transition transition = updateRuleSet(name, identified, command, null, (metadataView, current) -> {
             RuleSetState state = getState(metadataView, name);
             if (!Objects.equals(state.policyChange(), initial.policyChange())
                     || !Objects.equals(command.findIdentifiedRules(state), identified)) {
@@ -572,9 +572,7 @@ public final class RuleSets {
                             .orElseThrow(
                                     () -> state.createConflict("is not held after a restore. Nothing was changed."));
                     MetadataKey<RulesHold> key = RulesHold.TABLE.getKey(name);
-                    RulesHold pending = RestoredMigrations.findFinalRules(state)
-                            .map(rules -> hold.withDeployment(rules, Set.of()))
-                            .filter(next -> next.refusesClients(metadataView, name))
+                    RulesHold pending = RestoredMigrations.confirmHold(metadataView, state, hold)
                             .orElse(null);
                     if (pending == null) {
                         changes.remove(key);
@@ -587,9 +585,14 @@ public final class RuleSets {
                 })
                 .join();
         RuleSetState state = getState(confirmed, name);
+        RulesHistory.HeldRules held = state.getHeldRules();
+        String holdReason = held == null ? state.getHoldReason() : held.reason();
         String message = RulesHold.findActive(confirmed, name).isPresent()
-                ? "Rule set %s serves again, with %s, once its deployment in progress has reached every user."
-                        .formatted(name, state.tokenPolicy().formatSettings())
+                ? "Rule set %s serves again, with %s, once its deployment in progress has reached every user.%s"
+                        .formatted(
+                                name,
+                                state.tokenPolicy().formatSettings(),
+                                holdReason == null ? "" : " That deployment is held. " + holdReason)
                 : "Rule set %s serves again, with version %d and %s."
                         .formatted(
                                 name,
@@ -610,12 +613,12 @@ public final class RuleSets {
      * Commits the result of {@code updater}.
      *
      * @param identified what the command requests; see {@link RequestedDeployment}
-     * @param isDeployment whether {@code identified} is from a deployment, which alone can end a {@link RulesHold}
+     * @param command null for a deployment, which alone can end a {@link RulesHold} that is not confirmed
      */
     private Transition updateRuleSet(
             String name,
             @Nullable DeployedRules identified,
-            boolean isDeployment,
+            @Nullable MigrationCommand command,
             @Nullable Boolean partialCheckpoints,
             BiFunction<MetadataView, Optional<RuleSetState>, RuleSetState> updater) {
         var transition = new AtomicReference<Transition>();
@@ -624,8 +627,8 @@ public final class RuleSets {
                     RuleSetState next = updater.apply(metadataView, current);
                     boolean replacesHeldRules = identified != null
                             && RulesHold.findActive(metadataView, name)
-                                    .filter(hold ->
-                                            isDeployment || hold.deployments().contains(identified))
+                                    .filter(hold -> command == null
+                                            || hold.deployments().contains(identified))
                                     .isPresent();
                     if (replacesHeldRules) {
                         // The predecessor is from the backup, and the operator has not confirmed it.
@@ -645,7 +648,12 @@ public final class RuleSets {
                     if (replacesHeldRules || changesOptions || !current.equals(Optional.of(next))) {
                         GenerationRecord.markRulesChanged(metadataView, changes);
                     }
-                    updateHold(metadataView, changes, next, isDeployment ? identified : null);
+                    updateHold(
+                            metadataView,
+                            changes,
+                            next,
+                            command == null ? identified : null,
+                            command != null && command.isUndo());
                     transition.set(new Transition(current.orElse(null), next));
                 })
                 .join();
@@ -653,20 +661,32 @@ public final class RuleSets {
     }
 
     private static void updateHold(
-            MetadataView metadataView, MetadataChanges changes, RuleSetState next, @Nullable DeployedRules deployed) {
+            MetadataView metadataView,
+            MetadataChanges changes,
+            RuleSetState next,
+            @Nullable DeployedRules deployed,
+            boolean isUndo) {
         MetadataKey<RulesHold> key = RulesHold.TABLE.getKey(next.getName());
         RulesHold hold = metadataView.get(key).orElse(null);
         if (hold == null) {
             return;
         }
+        if (hold.confirmed() && !hold.refusesClients(metadataView, next.getName())) {
+            // The confirmed deployment has ended again, so its predecessor is as valid as without the restore.
+            changes.remove(key);
+            return;
+        }
+        MetadataView updated = metadataView.applyChanges(metadataView.getVersion(), changes);
         if (deployed != null) {
             Set<String> existingTexts = next.listVersions().stream()
                     .flatMap(stream -> stream.listRules().stream())
                     .map(StreamRules::text)
                     .collect(Collectors.toSet());
             hold = hold.withDeployment(deployed, existingTexts);
+        } else if (hold.confirmed() && isUndo) {
+            hold = RestoredMigrations.confirmHold(updated, next, hold).orElse(null);
         }
-        if (hold.isObsolete(metadataView.applyChanges(metadataView.getVersion(), changes), next.getName())) {
+        if (hold == null || hold.isObsolete(updated, next.getName())) {
             changes.remove(key);
         } else {
             changes.put(key, hold);

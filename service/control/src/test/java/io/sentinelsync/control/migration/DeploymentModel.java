@@ -105,15 +105,19 @@ final class DeploymentModel {
         createRuleSets().confirmRestore(NAME);
         countGeneration();
         oracle = oracle.withDeployedSinceRestore(null);
-        if (!isDeploymentHeld()) {
-            // The deployment can have reached every user before the restore.
-            listServedGrants()
-                    .forEach(served -> served.forEach(grant -> check(
-                            grant.isWithin(oracle.expected()),
-                            "resumes with %s, but expected=%s",
-                            grant,
-                            oracle.expected())));
+        RuleSetState state = getState();
+        if (state.getTokenPolicyHoldReason() != null
+                || (state.getHeldRules() != null && state.getHeldRules().text().contains("typo"))) {
+            // The deployment's own command has held it, so it has reached no user without a further command.
+            return;
         }
+        // The deployment can have reached every user before the restore, even if its repeated check holds it now.
+        listServedGrants()
+                .forEach(served -> served.forEach(grant -> check(
+                        grant.isWithin(oracle.expected()),
+                        "resumes with %s, but expected=%s",
+                        grant,
+                        oracle.expected())));
     }
 
     void loseStream(boolean isCandidate) {
@@ -200,7 +204,9 @@ final class DeploymentModel {
             return;
         }
         check(
-                !isHeldAfterRestore() || oracle.isUndone() || Set.of().equals(oracle.deployedSinceRestore()),
+                !isHeldAfterRestore()
+                        || (oracle.isUndone() && oracle.deployedSinceRestore() != null)
+                        || Set.of().equals(oracle.deployedSinceRestore()),
                 "the command does not end the hold of the restore");
         for (Set<Grant> served : listServedGrants()) {
             check(oracle.isUndone() || isHeldAfterRestore() || !served.isEmpty(), "nobody is served");
@@ -244,7 +250,9 @@ final class DeploymentModel {
                 metadata.getView()
                         .get(TokenPolicyHistory.TABLE.getKey(NAME))
                         .map(history -> Set.copyOf(history.entries())),
-                metadata.getView().get(RulesHold.TABLE.getKey(NAME)).map(hold -> Set.copyOf(hold.deployments())));
+                metadata.getView()
+                        .get(RulesHold.TABLE.getKey(NAME))
+                        .map(hold -> List.of(Set.copyOf(hold.deployments()), hold.confirmed())));
     }
 
     private List<Object> computeStreamKey(StreamRecord stream) {

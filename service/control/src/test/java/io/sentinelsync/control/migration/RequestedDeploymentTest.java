@@ -162,6 +162,53 @@ class RequestedDeploymentTest {
         assertThat(RulesHold.findActive(metadata.getView(), "north")).isEmpty();
     }
 
+    @Test
+    void keepsHoldAtRepeatedConfirmationOfARestoreWhoseStagingHasFailed() {
+        deployRules("first");
+        deployRules("large");
+        metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9));
+        ruleSets.confirmRestore("north");
+        runStagingStep(true);
+
+        assertThat(ruleSets.confirmRestore("north")).contains("rules migrate confirm", "rules migrate abort");
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isPresent();
+
+        applyAction("abort", null);
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isEmpty();
+    }
+
+    @Test
+    void keepsHoldAtConfirmationOfARestoreWhoseMigrationIsHeldByItsRepeatedCheck() {
+        deployRules("first");
+        ruleSets.deployRules("north", InPlaceCommandTest.createRequest("second", null, true), 0);
+        metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9));
+        RuleSetState.Candidate candidate = getState().candidate();
+        metadata.update(getState()
+                .withCandidate(candidate.withMigration(candidate.migration().withHold("No user.", false)))::writeStep);
+
+        assertThat(ruleSets.confirmRestore("north")).contains("No user.");
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isPresent();
+
+        applyAction("confirm", null);
+        runMigrationStep();
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isEmpty();
+    }
+
+    @Test
+    void servesARollbackAfterAConfirmedRestoreOfAMigration() {
+        deployRules("first");
+        ruleSets.deployRules("north", InPlaceCommandTest.createRequest("second", null, true), 0);
+        metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9));
+        ruleSets.confirmRestore("north");
+        runMigrationStep();
+
+        applyAction("rollback", null);
+        runMigrationStep();
+
+        assertThat(getState().listServingTexts()).singleElement().asString().contains("first");
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"second", "large"})
     void refusesACostlierMethodThanThePlannedOne(String column) {

@@ -64,7 +64,7 @@ public final class RuleSetActor {
     private final ListMultimap<Long, Session> sessionsByUser = ArrayListMultimap.create(16, 1);
     /** The highest reported operation ID of each session for which that ID is above the head of its stream. */
     private final Map<Session, Long> opIdsAboveHead = new LinkedHashMap<>();
-    /** The request of each user who was admitted recently, by user key. */
+    /** The request of each user who was recently admitted or refused by a hold, by user key. */
     private final Cache<Long, RequestContext> recentUsers = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_RECENT_USER_BYTES)
@@ -208,7 +208,7 @@ public final class RuleSetActor {
                 scheduler);
     }
 
-    /** Returns the requests of the users who were admitted last, including those who have disconnected. */
+    /** Returns the requests of the users who connected last, including those who have disconnected. */
     public CompletableFuture<List<RequestContext>> sampleRecentUsers() {
         return CompletableFuture.supplyAsync(
                 () -> List.copyOf(recentUsers.asMap().values()), scheduler);
@@ -365,6 +365,10 @@ public final class RuleSetActor {
     }
 
     private void registerSession(Session session, ClientOrigin origin) {
+        if (environment.sentinel().findClientRefusal(name).isPresent()) {
+            // The checks of the deployment that ends a hold need users, and the hold admits none.
+            recentUsers.put(session.getUserKey(), session.getRequestContext());
+        }
         admitRequest(session.getUserKey());
         List<Session> userSessions = sessionsByUser.get(session.getUserKey());
         int maxConnections = environment.limits().maxConnectionsPerUser();

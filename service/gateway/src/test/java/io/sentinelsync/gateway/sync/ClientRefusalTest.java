@@ -38,6 +38,17 @@ class ClientRefusalTest {
     }
 
     @Test
+    void samplesUserWhomTheHoldRefuses() {
+        simulation.cluster.setClientRefusal(hold);
+        connectClient();
+
+        var recentUsers = simulation.actors.get(0).sampleRecentUsers();
+        simulation.deliverMessages();
+
+        assertThat(recentUsers.join()).hasSize(1);
+    }
+
+    @Test
     void endsConnectedSessionWhenHoldBegins() {
         connectClient();
 
