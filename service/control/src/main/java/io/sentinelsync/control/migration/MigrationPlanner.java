@@ -178,9 +178,10 @@ final class MigrationPlanner {
     private Migration redirectAfterLoss(RuleSetState state, Candidate candidate, boolean isCandidateLost) {
         Migration migration = candidate.migration();
         boolean promotes = state.promotesCandidate();
+        // No check has found a fault, and the rules can revoke access, so the operator decides.
+        boolean awaitsOperator = migration.uncompared() && migration.targetPermille() > 0;
         if (!isCandidateLost) {
-            if (migration.uncompared() && migration.targetPermille() > 0) {
-                // No check has found a fault, and the rules can revoke access, so the operator decides.
+            if (awaitsOperator) {
                 return migration;
             }
             if (promotes) {
@@ -195,7 +196,7 @@ final class MigrationPlanner {
             }
         }
         Migration aborted = migration.withTarget(0, true).withPace(REBUILD_PACE);
-        return promotes && migration.queued() == null
+        return (promotes || (awaitsOperator && migration.retiresUnused())) && migration.queued() == null
                 ? aborted.withQueued(createRebuild(candidate.stream(), migration))
                 : aborted;
     }

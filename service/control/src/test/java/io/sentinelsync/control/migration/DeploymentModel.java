@@ -289,7 +289,12 @@ final class DeploymentModel {
         List<Set<Grant>> before = listCurrentGrants();
         command.run();
         countGeneration();
-        if (isDeploymentHeld() && getState().listStreams().stream().anyMatch(this::isLost)) {
+        // No check has found a fault in rules that could not be compared, so no loss may discard them.
+        RuleSetState.Candidate candidate = getState().candidate();
+        boolean isUncompared = candidate != null && candidate.migration().uncompared();
+        if (isDeploymentHeld()
+                && !isUncompared
+                && getState().listStreams().stream().anyMatch(this::isLost)) {
             oracle = oracle.withHeldDeploymentLost(getActiveGrant());
         }
         checkServedGrants(before);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,19 @@ class LossDuringStagingTest {
     @Test
     void rebuildsTheServedRulesIfTheHeldRebuildIsAborted() {
         assertRebuilt(rebuildStream(applyToHeldRebuild("abort"), List.of()), "first", 3);
+    }
+
+    @Test
+    void holdsTheStagedRulesAgainIfTheirHeldRebuildIsLostToo() {
+        RuleSetState held = rebuildStream(getState(), List.of());
+        Set<StreamId> lostIds =
+                Set.of(held.active().id(), held.candidate().stream().id());
+
+        RuleSetState rebuilt = runSteps(held, lostIds, state -> List.of());
+
+        assertThat(rebuilt.getHoldReason()).contains("cannot be checked");
+        assertThat(rebuilt.candidate().stream().id()).isNotIn(lostIds);
+        assertThat(rebuilt.candidate().stream().rulesText()).contains("large");
     }
 
     @Test
@@ -94,7 +108,12 @@ class LossDuringStagingTest {
     }
 
     private static RuleSetState rebuildStream(RuleSetState initial, Function<RuleSetState, List<String>> holdCheck) {
-        var random = new Random(1);
+        return runSteps(initial, Set.of(initial.active().id()), holdCheck);
+    }
+
+    private static RuleSetState runSteps(
+            RuleSetState initial, Set<StreamId> lostIds, Function<RuleSetState, List<String>> holdCheck) {
+        var random = new Random(lostIds.size());
         var planner =
                 new MigrationPlanner(() -> StreamId.generate(random), state -> Optional.of(holdCheck.apply(state)));
         RuleSetState state = initial;
@@ -102,7 +121,7 @@ class LossDuringStagingTest {
             state = planner.planStep(
                     state,
                     stream -> {
-                        boolean isLost = stream.id().equals(initial.active().id());
+                        boolean isLost = lostIds.contains(stream.id());
                         return new StreamHealth(!isLost, false, false, isLost, OptionalLong.of(1));
                     },
                     1);
