@@ -16,3 +16,10 @@ Found by independent model testers. The last two rows were known issues.
 | After a lost position, a load of unselected documents is published in parts | Only restored keys counted | `waitsForLoadOfUnselectedDocumentsAfterLosingPosition` |
 
 **Fix and cost.** [One timer](../../replication/reload-timer.md) replaces the classifier.
+
+## What a second model tester found
+
+- **A restore that includes the sentinel lost its extension.** `mongorestore` dropped the sentinel first, so the stream missed the collection's drop, took the new identity for a moved source, and published after 30 s.
+  A source now counts as moved only if no postponed collection has kept its identity. `ReloadTest.waitsForFastLoadAfterLosingPositionIfAnotherCollectionHasKeptItsIdentity` failed without that.
+- **Open: a job that keeps dropping one collection turns the wait off for all.** That is the price of one bound for the stream: a bound for each collection would let a series of new names stop confirmations again.
+  The earlier design stopped all confirmations under such a job, which is worse. `waitsForReloadWhileJobKeepsDroppingAnotherCollection` is expected to fail.

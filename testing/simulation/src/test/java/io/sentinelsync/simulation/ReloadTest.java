@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A collection is dropped and perhaps loaded again, on a source that reports drops and on one that does not. */
 @ParameterizedClass(name = "seed={0}, reportsDrops={1}")
@@ -253,6 +254,34 @@ class ReloadTest extends ScenarioTestBase {
         loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
 
         assertConvergesWithoutRemovals();
+    }
+
+    /** As when mongorestore drops the sentinel just before the collection. */
+    @Test
+    void waitsForFastLoadAfterLosingPositionIfAnotherCollectionHasKeptItsIdentity() {
+        simulation.fetchBytes = 1 << 20;
+        putDocuments("parts", 0, 2);
+        settleStream();
+        replaceOrdersWhilePositionIsLost();
+
+        loadFast(MAX_SLOW_DELAY);
+
+        assertThat(stream.events).extracting(Reason::code).doesNotContain(ReplicatorError.RELOAD_WAIT_ENDED.name());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a wait has reached its bound, each further drop keeps the wait off for all collections.",
+            withExceptions = AssertionError.class)
+    void waitsForReloadWhileJobKeepsDroppingAnotherCollection() {
+        runJobs(true, Duration.ofSeconds(2), 0, new AtomicBoolean(true));
+        simulation.runUntil(
+                () -> stream.events.stream().anyMatch(event -> event.hasCode(ReplicatorError.RELOAD_WAIT_ENDED)));
+        loop.runFor(Duration.ofSeconds(15));
+
+        dropCollection(ORDERS);
+
+        assertThat(loop.runUntil(() -> findWait() != null, MAX_DROP_DELAY)).isTrue();
     }
 
     @Test

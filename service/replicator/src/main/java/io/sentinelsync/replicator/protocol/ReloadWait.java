@@ -151,6 +151,8 @@ final class ReloadWait {
     void observePoll(CollectionPoll poll) {
         Map<String, String> listed = new HashMap<>();
         poll.collections().forEach(collection -> listed.put(collection.name(), collection.identity()));
+        // On another source every collection has another identity.
+        boolean mayHaveMoved = hasMissedEvents && scans.values().stream().noneMatch(scan -> isListed(scan, listed));
         for (PostponedScan scan : List.copyOf(scans.values())) {
             if (scan.phase() != Phase.UNLISTED) {
                 continue;
@@ -159,14 +161,18 @@ final class ReloadWait {
             String collection = scan.collection();
             // A collection that is still listed, under any name, was truncated, renamed or updated without a
             // post-image.
-            if (!scan.identity().isEmpty() && listed.containsValue(scan.identity())) {
+            if (isListed(scan, listed)) {
                 scans.remove(collection);
             } else {
-                Phase phase = hasMissedEvents && listed.containsKey(collection) ? Phase.REPLACED : Phase.DROPPED;
+                Phase phase = mayHaveMoved && listed.containsKey(collection) ? Phase.REPLACED : Phase.DROPPED;
                 scans.put(collection, new PostponedScan(collection, phase, scan.identity(), 0, 0));
             }
         }
         hasMissedEvents = false;
+    }
+
+    private static boolean isListed(PostponedScan scan, Map<String, String> identities) {
+        return !scan.identity().isEmpty() && identities.containsValue(scan.identity());
     }
 
     /** Returns a view of the collections whose scans are postponed. */
