@@ -13,5 +13,6 @@
   connections on the liveness loop would put every TLS handshake there.
 - **Tests.** `RpcTest.servesLivenessCallsWhileDataLoopsOfBothNodesAreBlocked`, `HandOverTest.heartbeatsReachFollowersWhileDataLoopsOfAllNodesAreStalled`,
   `HandOverTest.leaderWithStalledDataLoopsLosesLeadership` and `StreamStateMachineTest.refusedHeadReadAppendsNothing`.
+  `leaderWithStalledDataLoopsLosesLeadership` failed when the watchdog ignored the stall.
 - **Cost.** One thread, and up to two more connections to each peer. A leader whose data loops hang while its process runs is replaced after about 3 s instead of 0.5 s.
   Packet loss and a starved process still delay heartbeats, and new connections are still accepted on a data loop.

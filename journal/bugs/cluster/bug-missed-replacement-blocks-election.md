@@ -13,5 +13,7 @@
 - **Why no term has two leaders.** The request is renamed only for a term that the voter has not reached, so at most once for each term, also across a restart.
   The voter's own timer can start that term at the same moment, so `RatisMember.checkElection` does not count the member's own vote in it.
 - **Exception.** A sole voter grants no such vote. It can have resumed from an old disk without the other members' bounds.
-- **Tests.** `MissedReplacementTest` has both cases, the single vote of each term, and the sole voter. No test forces the race with the voter's own timer.
+- **Tests.** `MissedReplacementTest` has both cases, the single vote of each term, and the sole voter. `grantsOneVoteInEachTermToCandidatesOutsideConfiguration` failed without the renaming,
+  and when a request was renamed for any term. `soleVoterGrantsNoVote` failed without the exception, and `refusesElectionThatNeedsSurrenderedVote` when a member counted its surrendered vote.
+  That test surrenders the vote directly; none forces the race with the voter's own timer.
 - **Cost.** None.

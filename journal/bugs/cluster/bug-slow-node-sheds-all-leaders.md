@@ -7,6 +7,9 @@
 - **Fix.** The timer runs on the liveness loop. The watchdog no longer knows slowness: the coordinator's `LeaderMovePlanner` moves one group at a time.
   A leader that `BacklogTracker` finds to be catching up neither moves for slowness nor returns to its preferred node. [The options](../../cluster/slow-nodes.md#who-moves-the-leaders).
 - **Tests.** `LeaderMovePlannerTest`, `BacklogTrackerTest` and `PlacementControllerTest.coordinatorMovesLeadersOffSlowNodeOnceTheyHaveNoBacklog`.
+  One test of `LeaderMovePlannerTest` each failed without the wait for the previous move, the exemption for a backlog, and the choice of the least loaded successor.
+  `GroupReconcilerTest` failed when a leader returned to its preferred node during a backlog, or while that node was slow.
+  The test of `PlacementControllerTest` also passes if `RatisLog` reports no backlog: it shows only that the leaders move.
 - **Cost.** A slow node sheds about two leaders a second at best, and none without a metadata quorum or below feature level 7.
 
 ## A constant lag looked like a falling one

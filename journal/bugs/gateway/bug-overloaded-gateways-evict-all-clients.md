@@ -9,6 +9,6 @@
 - **A first design that failed.** With that rule alone, a node that is cut off and has no load balancer keeps its clients forever, because its keepalives hide the fault from them. Closing a stream when its checkpoint request times out would
   miss clients that only read. So after 30 s of isolation, the SDK's own timeout for a silent node, the node closes the streams whose feed is silent, unless it knows that no node is ready. Those clients lose nothing.
 - **A second one.** A ready majority for 3 s is not enough either. With one of three zones short of CPU, one gateway missed its reads for 5 s while eight others were ready, and closed 500 streams. A node that still reaches half of the gateways therefore waits 15 s, and any successful read restarts that time.
-- **Tests.** `EvictionPolicyTest`, and `MetadataMajorityLossTest.keepsConnectedClientWhileStreamIsDownAndOtherGatewayIsNotReady` and `keepsClientOfRunningStreamWhileMostNodesAreDown`, which replace two tests that asserted the eviction as a limit.
+- **Tests.** `EvictionPolicyTest`, and `MetadataMajorityLossTest.keepsConnectedClientWhileStreamIsDownAndOtherGatewayIsNotReady` and `keepsClientOfRunningStreamWhileMostNodesAreDown`, which replace two tests that asserted the eviction as a limit. Both, and three tests of `EvictionPolicyTest`, failed once isolation alone caused an eviction. `evictsOnlyAfterLongIsolationWhileItReachesTheReadyMajority` failed without the longer delay.
 - **Cost.** In a partial partition, clients move 15 s after the probe fails instead of 0.5 s. An isolated node's last client moves up to 10 s later than before. Without a load balancer, or with one that lists at most half of the gateways, the clients of a node that is cut off move after 30 s instead of 3 s.
   Without a load balancer they stay if more than half of the gateways are cut off from the data together.

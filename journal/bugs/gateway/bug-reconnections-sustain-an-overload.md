@@ -7,6 +7,8 @@
 - **Fix.** `AdmissionQueue` and `AdmissionSlots` replace `ConnectPacer` and `ConnectBudget`, and `HeldRefusals` delays the remaining refusals; see [the design](../../gateway/admission-queue.md).
   `RetryPolicy` waits an eighth of the time since the first attempt, up to 0.5 s, and `ReadRetryTimer` doubles the interval of storage retries up to 1 s.
 - **Tests.** `AdmissionQueueTest` on a virtual clock, `GatewayLimitsTest.holdsRefusalAtLimitOfNode`, `RetryDelayTest`, and `SdkAdmissionIT` with the Node SDK over HTTP and WebSocket.
+  With each part removed in turn, `AdmissionQueueTest` failed for the bound on sessions in progress (5 tests), the return of a failed admission to the queue (3), the limit during a backlog (1)
+  and the storage backoff (1). `holdsRefusalAtLimitOfNode` failed without the hold, and `RetryDelayTest` with a fixed delay. `SdkAdmissionIT` was not part of that check.
 - **Cost.** See the design. A read of the metadata or of a head can end up to an eighth of an outage later.
 
 ## A connect whose first read hangs

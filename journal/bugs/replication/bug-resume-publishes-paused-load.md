@@ -13,6 +13,7 @@ Found by an independent model tester.
 | A flag in the leader's memory | A change of leader during the catch-up publishes the rest in parts. Below feature level 7 this is all that exists |
 | A snapshot with an empty scope | It has the same effect, but makes every gateway reload its buckets, makes a background scan blocking, and needs an exception in the count of re-snapshots |
 
-**Test.** `PausedLoadTest`, on both kinds of source and with a change of leader.
+**Test.** `PausedLoadTest`, on both kinds of source and with a change of leader. With the marker ignored, 27 of the 40 runs of `publishesNoCheckpointOfPause` failed: all 20 on a source that reports all changes, and 7 of the 10 with silent changes and one leader.
+No test failed when a new leader ignored the stored marker, even if it took over during the pause. So no test shows that the stored marker is needed.
 
 **Cost.** A resumed stream shows no progress to clients until it has caught up. After `deleteMany`, clients keep their rows but download them again.

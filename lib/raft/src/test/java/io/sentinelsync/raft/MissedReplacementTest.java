@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -86,6 +89,27 @@ class MissedReplacementTest {
             assertThat(requestVote(voter, "n" + leaderIndex, term + 1, laterEntry))
                     .isTrue();
             assertThat(requestVote(voter, "n3", term + 1, laterEntry)).isFalse();
+        }
+    }
+
+    /** With one member stopped, a candidate has a majority only if it counts its own vote. */
+    @Test
+    void refusesElectionThatNeedsSurrenderedVote() throws IOException {
+        try (var group = new TestGroup(directory, 3)) {
+            group.awaitConvergence();
+            group.stopNodes(2);
+            List<RatisMember> voters = Stream.of(0, 1)
+                    .map(index -> ((RatisLog) group.getNode(index).log()).getRunningMember())
+                    .toList();
+            assertThat(voters).allMatch(voter -> voter.surrenderOwnVote(1_000_000));
+
+            await().atMost(TestGroup.TIMEOUT).until(() -> {
+                voters.stream()
+                        .filter(voter -> voter.getDivision().getInfo().isLeader())
+                        .forEach(leader -> Futures.ignoreResult(
+                                leader.getLeaderOperations().stepDown(Duration.ZERO)));
+                return voters.stream().anyMatch(RatisMember::isElectedWithoutMajority);
+            });
         }
     }
 

@@ -166,6 +166,14 @@ class ReloadTest extends ScenarioTestBase {
         assertAnsweredWithin(MAX_SLOW_DELAY.minusSeconds(changesLeader ? 20 : 0));
     }
 
+    @Test
+    void replicatesPlainDropIfIdleApplicationStartsInserting() {
+        dropCollection(ORDERS);
+        insertRepeatedly(UNSELECTED_OWNER);
+
+        assertAnsweredWithin(MAX_SLOW_DELAY);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void waitsForRetriedReloadAndNoLonger(boolean isFirstAttemptBetweenPolls) {

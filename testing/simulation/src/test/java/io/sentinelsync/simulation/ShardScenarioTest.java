@@ -161,6 +161,57 @@ class ShardScenarioTest {
         simulation.awaitConvergence();
     }
 
+    @Test
+    void endsWaitWithinBoundWhileUpsertsSlowlyRestoreDocumentsOfTwoShards() {
+        source.hasSilentChanges = false;
+        for (int id = 0; id < ModelSource.MAX_DOCUMENT_COUNT; id++) {
+            source.putDocument(ORDERS, id, BOTH_OWNERS, false);
+        }
+        startStreamThatWaitsForReloads();
+        source.moveCollection(ORDERS, null, true);
+
+        for (int id = 0; id < 190; id++) {
+            source.putDocument(ORDERS, id, BOTH_OWNERS, false);
+            loop.runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(group.shards).allMatch(shard -> shard.getLeader().protocol.findReloadWait() == null);
+        simulation.awaitConvergence();
+    }
+
+    /** Each collection is in one shard. Its reload ends before its next drop, but after the drop of the other one. */
+    @Test
+    void publishesWithinBoundWhileShardsWaitForReloadsInTurn() {
+        source.hasSilentChanges = false;
+        List<String> collections = List.of(ORDERS, PARTS);
+        int documentCount = 120;
+        int periodSteps = 200;
+        simulation.fetchBytes = 1 << 20;
+        for (int id = 0; id < documentCount; id++) {
+            source.putDocument(ORDERS, id, 1 << FIRST_OWNER, false);
+            source.putDocument(PARTS, id, 1 << SECOND_OWNER, false);
+        }
+        startStreamThatWaitsForReloads();
+        long checkpointId = 0;
+
+        for (int step = 0; step < 800; step++) {
+            for (int owner : List.of(FIRST_OWNER, SECOND_OWNER)) {
+                int id = (step - owner * periodSteps / 2) % periodSteps;
+                if (id == 0) {
+                    source.moveCollection(collections.get(owner), null, true);
+                }
+                if (id >= 0 && id < documentCount) {
+                    source.putDocument(collections.get(owner), id, 1 << owner, false);
+                }
+            }
+            loop.runFor(Duration.ofMillis(100));
+            checkpointId = step == 20 ? group.checker.getCheckpointId() : checkpointId;
+        }
+
+        assertThat(group.checker.getCheckpointId()).isGreaterThan(checkpointId);
+        simulation.awaitConvergence();
+    }
+
     private void startStreamThatWaitsForReloads() {
         simulation.waitsForReloads = true;
         startStream();
