@@ -1,0 +1,36 @@
+# The fixes of 0.7, and the tests that they changed
+
+Five independent model testers each read one group of fixes and its changed tests, and then tried the fixes on real processes. The machine was heavily loaded, and their write rates were low.
+They found no lost write, early answer or decreasing checkpoint. They found one leak, after a restore, and these regressions. Each bug's entry has the details.
+
+| Fix | What it broke | Outcome |
+|---|---|---|
+| The reserve of the send budget | Slow downloads kept an edit of 100 KB unconfirmed | Fixed |
+| Requests wait during a snapshot | They filled HAProxy for all rule sets | Fixed |
+| The admission queue | A connect could get no byte for 45 s | Fixed |
+| Leader moves | A constant lag delayed the hand-over of a slow disk | Fixed |
+| | A slow node keeps its leaders during an upgrade | Open |
+| Post-images on a sharded source | Transactions of another database stopped confirmations | Fixed |
+| The hold for a missing sentinel | `move-source`, or one node's restart, held every rule set | Undone |
+| The hold after a restore | `confirm-restore` served revoked rows, and `rollback` took a rule set offline | Fixed |
+| The reload timer | A restore that includes the sentinel was published after 30 s | Fixed |
+| | A job that keeps dropping turns the wait off | Open |
+
+The fixes of these regressions have had no further tester.
+
+## Tests that the testers rated less strict
+
+| Test | Change | Reason |
+|---|---|---|
+| `SessionTest`, send budget | A confirmation passes at the budget, not at 1,024 times it | The exemption was the bug |
+| `MetadataMajorityLossTest`, `HttpEndpointTest` | They wait 180 and 120 s for an eviction instead of 30 | The delay is now 15 s, and `EvictionPolicyTest` counts its ticks |
+| `ConnectPacingTest` | Its tests of the 15 s and of a rate have no successor | That minimum rate fed the overload |
+| `LeaderWatchdogTest`, `HandOverTest` | A slow node no longer hands over by itself, and slow disks get one hand-over instead of none | The coordinator moves leaders, and a long sync equals a stopped disk |
+| `ReloadTest`, `ReloadIT`, `ShardedStreamIT` | A plain drop under inserts has 40 s instead of 7, the loads are faster, and the classifier's tests are deleted | The wait has bounds instead of a classifier |
+| `SharedReadTest`, `ShardScenarioTest`, `UndetectableViolationTest` | One test each runs only on a source that reports changes | DocumentDB now needs more bumps: eight streams made 509 calls to the spool, against 163 for one. **That coverage is lost** |
+| `RandomSimulationTest`, `RandomRoundTest`, `RoundDefectTest`, `RoundTest` | A planted defect may show as any violation of P2 instead of P3, and the number of rounds is a range | The checkpoint is now wrong before its answer |
+| `FenceCommands` | It drains bumps for a second first | One seed passed the fence before the stream knew it. **This avoids a race instead of testing it** |
+| `SequencerTest` | Unique IDs replace the order of writes across shards | Snapshots never kept that order |
+| `ShardedStreamIT`, `InPlaceRulesIT`, `DeploymentIT` | They accept the removal of a table | That is now held |
+
+`RollingUpgradeIT` had lost its run from 0.5 on MongoDB, which is restored. `DeploymentModelTest` runs to depth 5; its one run to depth 6 reported violations that its author took for errors of the model, and it was not repeated.
