@@ -13,6 +13,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.StreamStatus.StagingProgress;
 import io.sentinelsync.rules.RequestContext;
@@ -135,6 +136,21 @@ class RequestedDeploymentTest {
         metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9));
 
         assertThatThrownBy(() -> deployRules("first")).hasMessageContaining("must name its values");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "TokenPolicyHistory cannot tell a mistyped audience from one that a rules file is meant for.",
+            withExceptions = ServiceException.class)
+    void acceptsOmittedAudienceAfterAMistypedOneWasAborted() {
+        deployRules("first");
+        users.add(new RequestContext("{\"aud\": \"north\"}", "{}", true, List.of()));
+        deployRules("first", "nroth");
+        applyAction("abort", null);
+
+        deployRules("second");
+
+        assertThat(getState().active().rulesText()).contains("second");
     }
 
     @Test
