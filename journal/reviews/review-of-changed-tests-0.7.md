@@ -15,6 +15,7 @@ They found no lost write, early answer or decreasing checkpoint. They found one 
 | The hold after a restore | `confirm-restore` served revoked rows, and `rollback` took a rule set offline | Fixed |
 | The reload timer | A restore that includes the sentinel was published after 30 s | Fixed |
 | | A job that keeps dropping turns the wait off | Open |
+| The rule that new rules state a changed audience | It also applies after a mistyped audience was aborted | Open |
 
 The fixes of these regressions have had no further tester.
 
@@ -33,4 +34,5 @@ The fixes of these regressions have had no further tester.
 | `SequencerTest` | Unique IDs replace the order of writes across shards | Snapshots never kept that order |
 | `ShardedStreamIT`, `InPlaceRulesIT`, `DeploymentIT` | They accept the removal of a table | That is now held |
 
+`EarlierReleaseTest` failed once `rules deploy` sent `plannedMethod`: its server matched whole URIs, whereas the releases match the path. It now ignores that parameter.
 `RollingUpgradeIT` had lost its run from 0.5 on MongoDB, which is restored. `DeploymentModelTest` runs to depth 5; its one run to depth 6 reported violations that its author took for errors of the model, and it was not repeated.
