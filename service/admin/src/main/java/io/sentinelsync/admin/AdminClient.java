@@ -197,12 +197,10 @@ public class AdminClient {
 
     /** Sends {@code plannedMethod} in the query, because nodes before 0.7.0 refuse an unknown field of the body. */
     public DeployResult deployRules(String ruleSet, DeployRequest request, DeploymentPlan.Method plannedMethod) {
+        // No method is costlier than a migration, so it is the default.
+        String query = plannedMethod == DeploymentPlan.Method.MIGRATION ? "" : "?plannedMethod=" + plannedMethod;
         return sendRequest(
-                "PUT",
-                formatPath("rule-sets", ruleSet) + "?plannedMethod=" + plannedMethod,
-                request,
-                DEPLOYMENT_TIMEOUT,
-                DeployResult.class);
+                "PUT", formatPath("rule-sets", ruleSet) + query, request, DEPLOYMENT_TIMEOUT, DeployResult.class);
     }
 
     public CommandResult controlMigration(String ruleSet, MigrationCommand command) {
