@@ -114,6 +114,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 - [The baseline](measurements/baseline.md)
 - [The tail of a confirmation](measurements/confirmation-path.md)
+- [What the fixes of 0.7 cost](measurements/cost-of-fixes-0.7.md)
 - [The cost of the path from an event to the disks](measurements/event-to-disk.md)
 - [Failures at the peak](measurements/failures-at-peak.md)
 - [Fixed CPU costs and the stages of a confirmation](measurements/fixed-costs.md)
@@ -159,6 +160,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The earlier checks' scripts on 0.6](reviews/reproductions-0.6.md)
 - [Review of the tests that release 0.5.0 changed](reviews/review-of-changed-tests-0.5.md)
 - [Review of the tests that changed in 0.6](reviews/review-of-changed-tests-0.6.md)
+- [The fixes of 0.7, and the tests that they changed](reviews/review-of-changed-tests-0.7.md)
 - [Mechanisms that were written several times](reviews/shared-mechanisms.md)
 
 ## Bugs
@@ -447,13 +449,16 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Qualified rules stopped after a rename of the database](bugs/rules/bug-qualified-rules-after-rename.md)
 - [A removed table, and a wrong condition without a sample, were not held](bugs/rules/bug-removed-table-and-changed-condition-not-held.md)
 - [Reordered rules kept the previous version of a row](bugs/rules/bug-reordered-rules-keep-row-version.md)
+- [A repeated `confirm-restore` served revoked rules](bugs/rules/bug-repeated-confirm-restore-serves-revoked-rules.md)
 - [A restore deployed the previous rules](bugs/rules/bug-restore-deploys-previous-rules.md)
 - [A backup from the middle of a deployment was not held](bugs/rules/bug-restore-during-deployment-not-held.md)
 - [`metadata restore` succeeded without restoring later rules](bugs/rules/bug-restore-skips-later-rules.md)
-- [A restore without the sentinel served revoked rules](bugs/rules/bug-restore-without-sentinel-not-held.md)
+- [A restore without the sentinel serves revoked rules (open)](bugs/rules/bug-restore-without-sentinel-not-held.md)
+- [A rollback after `confirm-restore` served nobody](bugs/rules/bug-rollback-after-confirm-restore-serves-nobody.md)
 - [A rollback could be rolled back](bugs/rules/bug-rollback-of-rollback.md)
 - [A second rollback restored revoked rules](bugs/rules/bug-rollback-outlasts-discarded-deployment.md)
 - [The rollback window ignored `--migrate-over`](bugs/rules/bug-rollback-window-ignores-duration.md)
+- [A second loss discarded the rules that the first had held](bugs/rules/bug-second-loss-discards-uncompared-rules.md)
 - [A staged hold outlasted its cause](bugs/rules/bug-staged-hold-outlasts-its-cause.md)
 - [The loss of a stream gave users other rules](bugs/rules/bug-stream-loss-changes-rules.md)
 - [An added audience downloaded rows that earlier rules selected](bugs/rules/bug-superseded-rows-reach-added-audience.md)
