@@ -34,5 +34,4 @@ The fixes of these regressions have had no further tester.
 | `SequencerTest` | Unique IDs replace the order of writes across shards | Snapshots never kept that order |
 | `ShardedStreamIT`, `InPlaceRulesIT`, `DeploymentIT` | They accept the removal of a table | That is now held |
 
-`EarlierReleaseTest` failed once `rules deploy` sent `plannedMethod`: its server matched whole URIs, whereas the releases match the path. It now ignores that parameter.
 `RollingUpgradeIT` had lost its run from 0.5 on MongoDB, which is restored. `DeploymentModelTest` runs to depth 5; its one run to depth 6 reported violations that its author took for errors of the model, and it was not repeated.

@@ -125,9 +125,7 @@ class EarlierReleaseTest {
         JsonNode responses = Json.MAPPER.readTree(responsesByRoute);
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
-            // Earlier releases ignore a query parameter that their route does not read.
-            String route = exchange.getRequestMethod() + " "
-                    + exchange.getRequestURI().toString().replaceFirst("\\?plannedMethod=\\w+$", "");
+            String route = exchange.getRequestMethod() + " " + exchange.getRequestURI();
             requests.put(route, Json.MAPPER.readTree(exchange.getRequestBody()));
             JsonNode response = responses.has(route) ? responses.get(route) : Json.MAPPER.createObjectNode();
             byte[] body = Json.encode(response).toArray();
