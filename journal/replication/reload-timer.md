@@ -14,13 +14,13 @@ No classifier can be right, because the events of a restore equal those of an ap
 | How is a drop known? | By its event, or else by a listing without its identity | Only by listings, which miss `--preserveUUID` and short-lived collections. By counts, which include open transactions |
 | The event's kind | A fixed part of its reason, which release 0.6 writes too | A new field in the spools' format, which would not work until the feature level rises |
 | Other identities after a lost position | They wait, but get no extension | The extension. A busy application on a moved source would stop all confirmations for six hours |
-| A collection that only staged rules read | No wait. No client has rows of it to lose | A second wait, which could hold a deployment, and a revocation in it, for six hours |
+| A collection that only staged rules read | The staged scan's completion waits, on a timer of its own | No wait, which was built first and [lost the rows of a moved table](../bugs/rules/bug-staged-switch-publishes-partial-reload.md) |
 
-`CollectionReload`, `InsertRates`, `StagedReloadWait` and the shards' exchange of load scores are deleted. The stored formats are unchanged.
+`CollectionReload`, `InsertRates` and the shards' exchange of load scores are deleted. The stored formats are unchanged.
 
 **Cost.**
 
 - A plain drop under continuing inserts delays confirmations for 30 s instead of 3 s, and for `max_reload_wait` if the collection gets 1,000 inserts a second. So do the application's inserts right after a reload.
 - A load that is slow for over 30 s is published in parts, unless the stream is paused.
 - On DocumentDB, a rename over a collection waits as a drop does.
-- A staged deployment can switch while an added collection is half loaded. For a lookup collection, only the checks for lost rows catch that.
+- A staged deployment can switch while an added collection is half loaded, if the drop preceded the staging or the wait has reached a bound. For a lookup collection, only the checks for lost rows catch that.

@@ -42,7 +42,7 @@ The first version published a collection that only the staged rules read as soon
 |---|---|
 | A second `ReloadWait` | Rejected by reading. It skips events to keep rows that clients have, and no client has these |
 | Wait while any added collection grows quickly | Rejected by reading. Without an earlier rate, a busy application looks like a load. So a load that began before the deployment is still published as it is |
-| **Scan as before, and only withhold the completion** | Built. It changes no row. The staging state has the collections and their earlier rates, so a new leader continues the wait, with a new `max_reload_wait` |
+| **Scan as before, and only withhold the completion** | Built. It changes no row. The staging state has the collections, so a new leader continues the wait, with a new [timer](../replication/reload-timer.md) |
 
 A model tester found the same fault in migrations: a candidate whose first snapshot followed the drop moved every user from 200 rows to 130, while the old stream waited for the reload. A migration now neither runs its checks nor moves
 users forward while the old stream waits. The first version read the status's reason, so a change of leader moved 5% of the users (200 rows to 61), and a pause moved all.

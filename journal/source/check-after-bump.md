@@ -23,5 +23,15 @@ The stored counter of a required check is gone, because every checkpoint now req
 - All checkpoints wait for the scan of a new collection, and not only the answers. New collections that overlap in time, and each get updates before their scans end, stop them for as long as that lasts.
 - A change of rules in place no longer answers the requests of its last bump before its scan.
 
+**Open: a series of new collections with updates.** An independent model tester created four a second under a wildcard, and saw no checkpoint for up to 65 s, in one run without a condition in status.
+Release 0.6 paused for at most 0.8 s. `CheckedCheckpointTest.publishesDuringSeriesOfNewCollectionsWithUpdates` is the expected failure. It passes if the updates go to a scanned collection.
+With further inserts in their place it fails too, for a cause that was not examined. The tester saw gaps of 5.6 s with inserts. These options were compared by reading:
+
+| Option | Why it was not built |
+|---|---|
+| Exempt a document whose insert the stream has applied | It weakens P2. After the insert, a rename can replace the collection by one with another version of that key. A bump and the update follow. No identity was recorded, and the scan skips the updated key, so nothing shows that the bump's checkpoint has the wrong version |
+| Exempt it only if the insert follows the listing of the collection | A check would then notice that rename. But these documents are inserted before any listing, because the insert creates the collection |
+| Publish after a timeout | It publishes the same unverified checkpoints, only later |
+
 **Not built.** The round before a bump also follows the previous acknowledged bump. If its report named that bump, a busy stream would need no round of its own: the report would only have to raise
 `Sequencer.markChecked`. That needs a feature level. `TruncationDetector` now finds only removals that spare the reference key.

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every checkpoint waits for a check that follows its bump (I13). The checkers reject one that the source never had. All times are virtual. */
 @ParameterizedClass(name = "seed={0}, shardCount={1}")
@@ -139,6 +140,21 @@ class CheckedCheckpointTest {
     @Test
     void publishesDuringSeriesOfNewCollections() {
         assertPublishesDuring(60, Duration.ofMillis(100), Duration.ofSeconds(2), step -> putDocument(INBOX + step, 0));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An update before a new collection's scan makes the stream skip all earlier sentinel events.",
+            withExceptions = AssertionError.class)
+    void publishesDuringSeriesOfNewCollectionsWithUpdates() {
+        simulation.chunkDelay = Duration.ofMillis(20);
+
+        assertPublishesDuring(400, Duration.ofMillis(10), Duration.ofSeconds(2), step -> {
+            // A collection is created every 50 ms, and its document is updated for 300 ms.
+            for (int index = Math.max(0, step / 5 - 5); index <= step / 5; index++) {
+                putDocument(INBOX + index, 0);
+            }
+        });
     }
 
     /** The shards ask for their checks at different sentinel events, and at times have no reports of rounds. */

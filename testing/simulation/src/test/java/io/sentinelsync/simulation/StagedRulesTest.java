@@ -36,6 +36,11 @@ class StagedRulesTest {
     private static final int BOTH_OWNERS = FIRST_OWNER | SECOND_OWNER;
     private static final int MAX_KEY_COUNT = 200;
     private static final Duration LOAD_INTERVAL = Duration.ofMillis(80);
+    private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The reload wait ends after 30 s of slow inserts. */
+    private static final Duration SLOW_LOAD_TIMEOUT = SCAN_TIMEOUT.plusSeconds(30);
+
     private static final String SERVED_BUCKET = "owner0";
     private static final CollectionFilter SERVED = CollectionFilter.of(List.of(ORDERS, PARTS), List.of());
     private static final CollectionFilter WITH_LOGS = CollectionFilter.of(List.of(ORDERS, PARTS, LOGS), List.of());
@@ -211,12 +216,53 @@ class StagedRulesTest {
         assertThat(stream.getProgress().resnapshotCount()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesOnlyAfterTheReloadOfAStagedCollection(boolean changesLeader) {
+        startEndlessStaging(WITH_LOGS, SECOND_LOGS);
+        dropLogs();
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+
+        for (int id = 0; id < 2 * DOCUMENT_COUNT; id++) {
+            loadLog(id);
+            if (changesLeader && id == DOCUMENT_COUNT) {
+                stream.getLeader().crashLeader();
+                stream.electLeader();
+            }
+            assertThat(stream.isStagingComplete())
+                    .as("complete after id=%d", id)
+                    .isFalse();
+        }
+        assertThat(stream.findStagingState().orElseThrow().plan().reason().code())
+                .isEqualTo("RELOAD_PENDING");
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
+                .isTrue();
+        switchAndConverge();
+        assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void answersRequestsDuringTheReloadOfAStagedCollectionUntilAnOperatorEndsTheWait() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        dropLogs();
+        keepLoadingLogs(0);
+        assertRequestIsAnswered();
+        assertThat(stream.isStagingComplete()).isFalse();
+
+        assertThat(stream.getLeader().protocol.endReloadWait(() -> {}, loop.getNanos()))
+                .isTrue();
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(5)))
+                .isTrue();
+    }
+
     @Test
     void completesAndAnswersWhileAStagedCollectionIsDroppedEveryTwoSeconds() {
         stream.stageRules(WITH_LOGS, SECOND_LOGS, 0);
         boolean hasCompleted = false;
 
-        for (int count = 0; count < 10 && !hasCompleted; count++) {
+        for (int count = 0; count < SLOW_LOAD_TIMEOUT.toSeconds() / 2 && !hasCompleted; count++) {
             dropLogs();
             source.putDocument(LOGS, 0, SECOND_OWNER, false);
             hasCompleted = loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(2));
@@ -228,7 +274,25 @@ class StagedRulesTest {
     }
 
     @Test
-    void doesNotWaitForTheUsualInsertsIntoAStagedCollectionAfterItsDrop() {
+    void waitsForAReloadAfterASeriesOfDropsThatDelayedNothing() {
+        startEndlessStaging(WITH_LOGS, SECOND_ORDERS_AND_LOGS);
+        for (int count = 0; count < 12; count++) {
+            dropLogs();
+            source.putDocument(LOGS, 0, SECOND_OWNER, false);
+            loop.runFor(Duration.ofSeconds(10));
+        }
+
+        dropLogs();
+        keepLoadingLogs(0);
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+
+        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(25)))
+                .isFalse();
+        assertThat(loop.runUntil(stream::isStagingComplete, SLOW_LOAD_TIMEOUT)).isTrue();
+    }
+
+    @Test
+    void boundsTheWaitForSlowInsertsIntoAStagedCollectionAfterItsDrop() {
         keepLoadingLogs(DOCUMENT_COUNT);
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
         loop.runFor(Duration.ofSeconds(6));
@@ -236,13 +300,12 @@ class StagedRulesTest {
         dropLogs();
         simulation.runUntil(() -> !stream.isStagingComplete());
 
-        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
-                .isTrue();
+        assertThat(loop.runUntil(stream::isStagingComplete, SLOW_LOAD_TIMEOUT)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void doesNotWaitAfterARenameOverAStagedCollection(boolean isReported) {
+    void waitsAfterARenameOverAStagedCollectionOnlyIfItIsUnreported(boolean isReported) {
         source.hasSilentChanges = !isReported;
         source.putDocument("replacement", 0, SECOND_OWNER, false);
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
@@ -251,11 +314,11 @@ class StagedRulesTest {
         simulation.exemptCollection(LOGS);
         simulation.runUntil(() -> !stream.isStagingComplete());
 
-        assertCompletesDuringInserts();
+        assertCompletesDuringInserts(isReported ? SCAN_TIMEOUT : SLOW_LOAD_TIMEOUT);
     }
 
     @Test
-    void doesNotWaitAfterAnUnreportedRenameThatFollowsTheFirstPoll() {
+    void boundsTheWaitAfterAnUnreportedRenameThatFollowsTheFirstPoll() {
         source.putDocument("replacement", 0, SECOND_OWNER, false);
         startEndlessStaging(WITH_LOGS, SECOND_LOGS);
 
@@ -263,7 +326,7 @@ class StagedRulesTest {
         simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
         loop.runFor(Duration.ofSeconds(2));
 
-        assertCompletesDuringInserts();
+        assertCompletesDuringInserts(SLOW_LOAD_TIMEOUT);
     }
 
     @Test
@@ -273,19 +336,49 @@ class StagedRulesTest {
         source.putWithoutPostImage(LOGS, 0, SECOND_OWNER);
         simulation.runUntil(() -> !stream.isStagingComplete());
 
-        assertCompletesDuringInserts();
+        assertCompletesDuringInserts(SCAN_TIMEOUT);
     }
 
     @Test
-    void doesNotWaitForTheUsualInsertsAfterADropAtTheStartOfTheStaging() {
+    void boundsTheWaitForSlowInsertsAfterADropAtTheStartOfTheStaging() {
         keepLoadingLogs(DOCUMENT_COUNT);
         startEndlessStaging(WITH_LOGS, SECOND_LOGS);
 
         dropLogs();
         simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
 
+        assertThat(loop.runUntil(stream::isStagingComplete, SLOW_LOAD_TIMEOUT)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The stream has not seen the drop, so the load looks like a busy application.",
+            withExceptions = AssertionError.class)
+    void waitsForALoadThatBeganBeforeTheStaging() {
+        dropLogs();
+        keepLoadingLogs(0);
+        loop.runFor(Duration.ofSeconds(1));
+
+        stream.stageRules(WITH_LOGS, SECOND_LOGS, 0);
+
         assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
-                .isTrue();
+                .isFalse();
+    }
+
+    @Test
+    void waitsForAReloadThatBeginsAfterTheDecisionToSwitch() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        source.moveCollection(LOGS, null, true);
+        simulation.exemptCollection(LOGS);
+        stream.switchToStagedRules();
+
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            loadLog(id);
+            assertThat(stream.getProgress().rules().published())
+                    .as("the published revision after id=%d", id)
+                    .isLessThan(stream.getLatestRules().revision());
+        }
+        simulation.awaitConvergence();
     }
 
     @Test
@@ -385,10 +478,9 @@ class StagedRulesTest {
         assertThat(stream.getProgress().rejectedDocumentCount()).isZero();
     }
 
-    private void assertCompletesDuringInserts() {
+    private void assertCompletesDuringInserts(Duration timeout) {
         keepLoadingLogs(DOCUMENT_COUNT);
-        assertThat(loop.runUntil(stream::isStagingComplete, Duration.ofSeconds(10)))
-                .isTrue();
+        assertThat(loop.runUntil(stream::isStagingComplete, timeout)).isTrue();
         switchAndConverge();
     }
 
@@ -397,7 +489,14 @@ class StagedRulesTest {
         simulation.exemptCollection(LOGS);
     }
 
+    private void loadLog(int id) {
+        source.putDocument(LOGS, id, SECOND_OWNER, false);
+        loop.runFor(LOAD_INTERVAL);
+    }
+
     private void keepLoadingLogs(int id) {
+        // The IDs repeat, and an update would not count as a load.
+        source.deleteDocument(LOGS, id);
         source.putDocument(LOGS, id, SECOND_OWNER, false);
         loop.scheduleTask(LOAD_INTERVAL, () -> keepLoadingLogs((id + 1) % MAX_KEY_COUNT));
     }

@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param revision the revision that stages the rules
  * @param plan its reason is why the scan has failed or makes no progress, or else {@link #NO_PROBLEM}
  * @param completedOpId 0 until the scan is complete. A checkpoint at or above this ID then has all staged rows
- * @param reloadRates only release 0.6 writes and reads these
+ * @param reloadRates its keys are the collections for whose reload the scan waits. Only release 0.6 uses the values
  */
 public record StagingState(
         int revision, ScanPlan plan, long completedOpId, boolean hasFailed, Map<String, Long> reloadRates) {

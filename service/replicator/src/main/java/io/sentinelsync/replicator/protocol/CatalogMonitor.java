@@ -90,6 +90,11 @@ final class CatalogMonitor {
         reloads.postponeScans(Maps.filterKeys(catalog.getIdentities(), scope::contains));
     }
 
+    /** Like {@link #postponeScans}, for {@code collections} that have records in the index but no recorded identity. */
+    void postponeUnlistedScans(Set<String> collections) {
+        reloads.postponeScans(Maps.toMap(collections, collection -> ""));
+    }
+
     /** Reports an event that names collections, after their rescan has begun. */
     void observeDiscontinuity(StreamEvent.Discontinuity event, long nowNanos) {
         if (event.isDrop()) {
@@ -101,7 +106,7 @@ final class CatalogMonitor {
     }
 
     /** On a source that reports every change, only a rename's event names two collections, and its target is the second. */
-    private boolean isRename(StreamEvent.Discontinuity event) {
+    boolean isRename(StreamEvent.Discontinuity event) {
         return !pollHealth.hasSilentChanges() && event.collections().size() == 2;
     }
 

@@ -121,6 +121,8 @@ final class SnapshotScanner {
         }
         if (isSwitch) {
             catalog.addIdentities(staged.getCompleteIdentities());
+            // A drop can follow the coordinator's decision.
+            monitor.postponeUnlistedScans(staged.getReloadingCollections());
         }
         int keyCount = 0;
         for (String collection : new TreeSet<>(

@@ -63,6 +63,7 @@ final class StagedScanner {
     private final CollectionCatalog catalog;
     private final PendingRanges ranges = new PendingRanges();
     private final ChunkScheduler chunks;
+    private final StagedReloadWait reloads;
     private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
 
     private long lastPollId;
@@ -102,6 +103,7 @@ final class StagedScanner {
         StagingState state = StagingState.readFrom(appliedIndex, layout.getRevision())
                 .orElseGet(() -> new StagingState(
                         0, new ScanPlan(StagingState.NO_PROBLEM, Map.of(), List.of(), 0, 0, 0), 0, false, Map.of()));
+        reloads = new StagedReloadWait(settings, state.reloadRates().keySet(), barriers);
         ScanPlan plan = state.plan();
         catalog = new CollectionCatalog(
                 plan.identities(),
@@ -135,6 +137,9 @@ final class StagedScanner {
                 resolveReferenceKey(collection);
             }
             return false;
+        }
+        if (document.isInsert()) {
+            reloads.observeInsert(collection);
         }
         if (document.indexRecord() != null) {
             catalog.markIndexed(collection);
@@ -175,9 +180,26 @@ final class StagedScanner {
                 .toList());
     }
 
+    /** Reports the event of a drop of {@code collection}. Call it after {@link #observeReplacement}. */
+    void observeDrop(String collection) {
+        // A scan that is still complete had not listed the collection.
+        if (completedOpId == 0) {
+            reloads.observeDrop(collection);
+            isChanged = true;
+        }
+    }
+
+    /** Reports a rename over {@code collection}, which is atomic. Call it after {@link #observeReplacement}. */
+    void observeRename(String collection) {
+        if (reloads.releaseCollection(collection)) {
+            observeEndOfReload();
+        }
+    }
+
     /** A finished range is correct only while the stream has missed no event since its scan. */
     void observeLostPosition() {
         observeReplacement(listCollections());
+        reloads.observeGap();
     }
 
     /** See {@link SnapshotScanner#discardReads}. */
@@ -192,10 +214,13 @@ final class StagedScanner {
         if (!isActive()) {
             return;
         }
+        if (reloads.advanceWait(nowNanos)) {
+            observeEndOfReload();
+        }
         Reason stall = ranges.getCount() > 0 && readFailures.findStall(nowNanos) != null
                 ? readFailures.findStall(nowNanos)
                 : pollHealth.findStall(nowNanos);
-        setProblem(stall);
+        setProblem(stall != null ? stall : reloads.findReason());
         if (pendingPoll == null
                 && nowNanos - nextPollNanos.orElse(nowNanos) >= 0
                 && pollHealth.isRetryDue(nowNanos)
@@ -206,6 +231,25 @@ final class StagedScanner {
             effects.pollStagedCollections(
                     lastPollId, collection -> needsScan(collection) && !knownNames.contains(collection));
         }
+    }
+
+    /** Returns false if the scan was not waiting for a reload. */
+    boolean endReloadWait() {
+        boolean wasWaiting = reloads.endWait();
+        if (wasWaiting) {
+            observeEndOfReload();
+        }
+        return wasWaiting;
+    }
+
+    private void observeEndOfReload() {
+        nextPollNanos = OptionalLong.empty();
+        isChanged = true;
+    }
+
+    /** Returns the collections that only the staged rules read, and that may be being reloaded. */
+    Set<String> getReloadingCollections() {
+        return reloads.getCollections();
     }
 
     void completePoll(long pollId, CollectionPoll poll, long nowNanos) {
@@ -219,6 +263,7 @@ final class StagedScanner {
             return;
         }
         nextPollNanos = OptionalLong.of(nowNanos + pollIntervalNanos);
+        isChanged |= reloads.observePoll(poll);
         Set<String> skipped = poll.collections().stream()
                 .map(CollectionInfo::name)
                 .filter(name -> !needsScan(name))
@@ -226,7 +271,7 @@ final class StagedScanner {
         List<PendingRange> added = catalog.applyPoll(poll, skipped);
         if (!added.isEmpty()) {
             addRanges(added);
-        } else if (request.isFinal() && completedOpId == 0) {
+        } else if (request.isFinal() && completedOpId == 0 && !reloads.delayCompletion()) {
             completedOpId = Math.max(1, sequencer.getLastOpId());
             isChanged = true;
         }
@@ -302,7 +347,8 @@ final class StagedScanner {
     boolean isComplete(String collection) {
         return !needsScan(collection)
                 || (catalog.hasIdentity(collection)
-                        && ranges.listRanges(collection).isEmpty());
+                        && ranges.listRanges(collection).isEmpty()
+                        && !reloads.getCollections().contains(collection));
     }
 
     /** Returns the identities of the completely scanned collections that only the staged rules read. */
@@ -328,8 +374,13 @@ final class StagedScanner {
                     estimatedDocumentCount,
                     scannedDocumentCount,
                     scannedBytes);
-            sequencer.addIndexChange(
-                    new StagingState(layout.getRevision(), plan, completedOpId, hasFailed, Map.of()).toIndexChange());
+            sequencer.addIndexChange(new StagingState(
+                            layout.getRevision(),
+                            plan,
+                            completedOpId,
+                            hasFailed,
+                            Maps.toMap(reloads.getCollections(), collection -> 0L))
+                    .toIndexChange());
         }
     }
 
@@ -381,6 +432,10 @@ final class StagedScanner {
 
     /** Makes the next poll plan a scan of each collection in {@code scope}. */
     private void restartScans(Collection<String> scope) {
+        Maps.filterKeys(
+                        catalog.getIdentities(),
+                        collection -> scope.contains(collection) && layout.isStagedOnly(collection))
+                .forEach(reloads::observeRestart);
         List<PendingRange> removed = removeRanges(scope);
         removed.stream()
                 .map(PendingRange::collection)

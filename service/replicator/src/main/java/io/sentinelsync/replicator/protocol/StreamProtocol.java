@@ -295,7 +295,11 @@ public final class StreamProtocol {
 
     /** Ends the wait for the reload of dropped collections, and runs {@code onCommitted} once that is logged. Returns false if the stream is not waiting. */
     public boolean endReloadWait(Runnable onCommitted, long nowNanos) {
-        if (isRetired() || snapshots.isSuperseded() || !monitor.endReloadWait(nowNanos)) {
+        if (isRetired() || snapshots.isSuperseded()) {
+            return false;
+        }
+        boolean wasStagingWaiting = staged.endReloadWait();
+        if (!monitor.endReloadWait(nowNanos) && !wasStagingWaiting) {
             return false;
         }
         log.addCommitAction(onCommitted);
@@ -505,9 +509,15 @@ public final class StreamProtocol {
                         && event.collections().stream().noneMatch(layout::servesCollection)) {
                     sequencer.countChange();
                     staged.observeReplacement(event.collections());
+                    if (event.isDrop()) {
+                        staged.observeDrop(event.collections().get(0));
+                    }
                 } else {
                     snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
                     monitor.observeDiscontinuity(event, nowNanos);
+                }
+                if (monitor.isRename(event)) {
+                    staged.observeRename(event.collections().get(1));
                 }
             }
             case RESNAPSHOT -> handleMismatch(nowNanos);
