@@ -460,6 +460,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The rollback window ignored `--migrate-over`](bugs/rules/bug-rollback-window-ignores-duration.md)
 - [A second loss discarded the rules that the first had held](bugs/rules/bug-second-loss-discards-uncompared-rules.md)
 - [A staged hold outlasted its cause](bugs/rules/bug-staged-hold-outlasts-its-cause.md)
+- [A staged switch published a half-loaded collection](bugs/rules/bug-staged-switch-publishes-partial-reload.md)
 - [The loss of a stream gave users other rules](bugs/rules/bug-stream-loss-changes-rules.md)
 - [An added audience downloaded rows that earlier rules selected](bugs/rules/bug-superseded-rows-reach-added-audience.md)
 - [A migration was held for a table that users never had](bugs/rules/bug-unchanged-empty-table-holds-migration.md)

@@ -15,6 +15,8 @@ They found no lost write, early answer or decreasing checkpoint. They found one 
 | The hold after a restore | `confirm-restore` served revoked rows, and `rollback` took a rule set offline | Fixed |
 | The reload timer | A restore that includes the sentinel was published after 30 s | Fixed |
 | | A job that keeps dropping turns the wait off | Open |
+| | A staged switch published a partial reload | Fixed |
+| The check after the bump | New collections that keep being updated stop all checkpoints on DocumentDB | Open |
 | The rule that new rules state a changed audience | It also applies after a mistyped audience was aborted | Open |
 
 The fixes of these regressions have had no further tester.
@@ -28,6 +30,7 @@ The fixes of these regressions have had no further tester.
 | `ConnectPacingTest` | Its tests of the 15 s and of a rate have no successor | That minimum rate fed the overload |
 | `LeaderWatchdogTest`, `HandOverTest` | A slow node no longer hands over by itself, and slow disks get one hand-over instead of none | The coordinator moves leaders, and a long sync equals a stopped disk |
 | `ReloadTest`, `ReloadIT`, `ShardedStreamIT` | A plain drop under inserts has 40 s instead of 7, the loads are faster, and the classifier's tests are deleted | The wait has bounds instead of a classifier |
+| `StagedRulesTest`, which no tester has read | Five tests allow 40 s for a switch under inserts, instead of 10 or 20 | The same bounds |
 | `SharedReadTest`, `ShardScenarioTest`, `UndetectableViolationTest` | One test each runs only on a source that reports changes | DocumentDB now needs more bumps: eight streams made 509 calls to the spool, against 163 for one. **That coverage is lost** |
 | `RandomSimulationTest`, `RandomRoundTest`, `RoundDefectTest`, `RoundTest` | A planted defect may show as any violation of P2 instead of P3, and the number of rounds is a range | The checkpoint is now wrong before its answer |
 | `FenceCommands` | It drains bumps for a second first | One seed passed the fence before the stream knew it. **This avoids a race instead of testing it** |
