@@ -113,6 +113,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 ### Measurements of the whole system
 
 - [The baseline](measurements/baseline.md)
+- [A lost zone and a restart of all nodes, at a small scale](measurements/collapse-at-small-scale-0.7.md)
 - [The tail of a confirmation](measurements/confirmation-path.md)
 - [What the fixes of 0.7 cost](measurements/cost-of-fixes-0.7.md)
 - [The cost of the path from an event to the disks](measurements/event-to-disk.md)
