@@ -472,6 +472,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 ### Tests and tools
 
 - [Concurrent tests failed each other now and then](bugs/testing/bug-concurrent-tests-interfere.md)
+- [A stream that full disks left without a leader told the operator to start its members](bugs/testing/bug-full-disks-reported-as-missing-members.md)
 - [Full storage disks can be reported as lag (open)](bugs/testing/bug-full-storage-reported-as-lag.md)
 - [IngestIT assumed which nodes are the readers](bugs/testing/bug-ingest-test-reader-order.md)
 - [Five tests had been narrowed after they failed](bugs/testing/bug-narrowed-tests.md)

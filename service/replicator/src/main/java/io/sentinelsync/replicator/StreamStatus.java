@@ -64,6 +64,28 @@ public record StreamStatus(
 
     public static final int MAX_LISTED_REJECTIONS = 100;
 
+    public StreamStatus withReason(String newReasonCode, String newReason) {
+        return new StreamStatus(
+                id,
+                leader,
+                state,
+                newReasonCode,
+                newReason,
+                checkpointId,
+                resnapshotCount,
+                lastSnapshotReason,
+                lagMillis,
+                storageLagMillis,
+                tokenAgeMillis,
+                readsSpools,
+                ownCursorMillis,
+                snapshot,
+                rejectedDocumentCount,
+                rejectedDocuments,
+                counters,
+                staging);
+    }
+
     /**
      * The progress of an incomplete snapshot.
      *

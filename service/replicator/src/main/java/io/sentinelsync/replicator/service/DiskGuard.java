@@ -42,6 +42,21 @@ final class DiskGuard {
         return lowCount > 0 && 2 * (answers.size() - lowCount) < memberCount;
     }
 
+    static List<NodeId> listLowNodes(List<MemberProbe> answers) {
+        return answers.stream()
+                .filter(MemberProbe::isDiskLow)
+                .map(MemberProbe::nodeId)
+                .sorted()
+                .toList();
+    }
+
+    static Reason describeFullDisks(List<NodeId> lowNodes) {
+        return Reason.of(ReplicatorError.DISK_FULL, """
+                The disks of nodes=%s are nearly full, so the stream has stopped reading the source and clients stay \
+                at the last checkpoint. It resumes by itself. Remedy: free or enlarge those disks.\
+                """.formatted(lowNodes));
+    }
+
     /** A member with a low disk declines leadership in each Raft reply, so a group in which none declines needs no probe. */
     void probeMembers() {
         if (!runningProbe.isDone()) {
@@ -61,18 +76,10 @@ final class DiskGuard {
     @Nullable
     Reason findStall(long diskBytes) {
         List<MemberProbe> answers = probes;
-        List<NodeId> lowNodes = answers.stream()
-                .filter(MemberProbe::isDiskLow)
-                .map(MemberProbe::nodeId)
-                .sorted()
-                .toList();
+        List<NodeId> lowNodes = listLowNodes(answers);
         int memberCount = ReplicatorRpc.listMembers(cluster, shardId).size();
         if (lacksMajorityWithSpace(answers, memberCount) || diskBudget.isExhausted()) {
-            return Reason.of(ReplicatorError.DISK_FULL, """
-                    The disks of nodes=%s are nearly full, so the stream has stopped reading the source and clients stay \
-                    at the last checkpoint. It resumes by itself. Remedy: free or enlarge those disks.\
-                    """.formatted(
-                            lowNodes.isEmpty() ? List.of(cluster.nodeId()) : lowNodes));
+            return describeFullDisks(lowNodes.isEmpty() ? List.of(cluster.nodeId()) : lowNodes);
         }
         return diskBytes < quotaBytes
                 ? null

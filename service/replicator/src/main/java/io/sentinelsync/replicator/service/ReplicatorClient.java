@@ -14,9 +14,11 @@ import io.sentinelsync.replicator.StagedRows;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.replicator.index.RowCountEstimator;
+import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.rpc.RetryPolicy;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -80,10 +82,17 @@ public final class ReplicatorClient {
     private CompletableFuture<StreamStatus> readStatusFromAllMembers(ShardId shardId) {
         Comparator<StreamStatus> authority = Comparator.comparing(ReplicatorClient::isFromLeader)
                 .thenComparingLong(status -> status.counters().logIndex());
+        // Both calls can wait for the same silent member, so they run concurrently.
+        CompletableFuture<Optional<Reason>> diskStall = findDiskStall(shardId);
         return ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.GET_STATUS, ReplicatorClient::isFromLeader)
                 .thenApply(answers -> answers.stream()
                         .max(authority)
-                        .orElseGet(() -> StatusReporter.createUnavailableStatus(shardId)));
+                        .orElseGet(() -> StatusReporter.createUnavailableStatus(shardId)))
+                .thenCompose(status -> isFromLeader(status) || status.state() != StreamState.STALLED
+                        ? CompletableFuture.completedFuture(status)
+                        : diskStall.thenApply(
+                                stall -> stall.map(reason -> status.withReason(reason.code(), reason.message()))
+                                        .orElse(status)));
     }
 
     /**
@@ -91,10 +100,16 @@ public final class ReplicatorClient {
      * DISK_FULL, but full followers can keep it from becoming ready. Never fails.
      */
     public CompletableFuture<Boolean> lacksDiskSpace(ShardId shardId) {
+        return findDiskStall(shardId).thenApply(Optional::isPresent);
+    }
+
+    private CompletableFuture<Optional<Reason>> findDiskStall(ShardId shardId) {
         int memberCount = ReplicatorRpc.listMembers(cluster, shardId).size();
         return ReplicatorRpc.callMembers(cluster, shardId, ReplicatorRpc.PROBE_MEMBER, probe -> false)
                 .thenApply(answers ->
-                        2 * answers.size() > memberCount && DiskGuard.lacksMajorityWithSpace(answers, memberCount));
+                        2 * answers.size() > memberCount && DiskGuard.lacksMajorityWithSpace(answers, memberCount)
+                                ? Optional.of(DiskGuard.describeFullDisks(DiskGuard.listLowNodes(answers)))
+                                : Optional.empty());
     }
 
     /**

@@ -17,5 +17,8 @@ class LeaderlessFullDiskMigrationIT extends FullDiskMigrationIT {
         cluster.killNode(nodeIds.get(2));
         cluster.killNode(nodeIds.get(1));
         startNodes(List.of(nodeIds.get(1)));
+        waitForStream(stream -> stream.path("leader").isNull()
+                && stream.path("reasonCode").asText().equals("DISK_FULL")
+                && stream.path("reason").asText().contains("nodes=[%s]".formatted(nodeIds.get(0))));
     }
 }
