@@ -21,5 +21,16 @@ The clients retried after 200 ms. Other work kept the load average at 30 to 110 
 
 A run ends once a quarter of the clients are served, so none shows a full recovery. Earlier attempts at a load average of over 200 failed, or did not complete their setup.
 
-**Retries no longer prevent the recovery, but it is still slow.** Four nodes on one core need 30 s to listen, and their streams admit nobody for a further 40 to 60 s, probably because they read the backlog while leaders step down.
+## Later runs, on 36254ada
+
+Each run had eight cores of its own, beside the three others.
+
+| Run | Result |
+|---|---|
+| All nodes restart, with 12,500 clients | **Nobody was served in 150 s**, with 55 step-downs, 993,240 attempts, 31,884 refusals and no eviction |
+| Its control, without a fault | All were served, with no step-down |
+| One zone is killed, with 20,000 clients | The survivors kept all 13,304 clients, with no step-down. Confirmations had a mean of 3,052 ms |
+| Its control, without a fault | Confirmations had a mean of 165 ms |
+
+**With the fixes, the restart under retries failed in two of three runs.** Four nodes on one core need 30 s to listen, and their streams admit nobody for a further 40 to 60 s, probably because they read the backlog while leaders step down.
 Why they step down was not examined. A new leader replays the backlog again, and that is not fixed.
