@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts an election a fixed time after the leader falls silent, or as soon as its connections have closed, once a pre-vote shows that a majority has lost the leader
  * too. Ratis's own timer samples once per random timeout, so it needs up to twice as long, and lets two followers split the
- * vote. It takes over after a second, or after an election has failed. Thread-safe; the monitor is never held during a call to Ratis.
+ * vote. It takes over after a second, or after an election has failed. A member whose own node has had delays waits longer for a
+ * connected leader: see {@link LocalDelayTracker}. Thread-safe; the monitor is never held during a call to Ratis.
  */
 final class ElectionTimer {
     private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
@@ -55,6 +56,13 @@ final class ElectionTimer {
     @GuardedBy("this")
     private int wonUntilTick;
 
+    /** The ticks of the leader's silence that {@link #silentTicks} omits because of this node's own delays. */
+    @GuardedBy("this")
+    private int toleratedTicks;
+
+    @GuardedBy("this")
+    private boolean hasPeerLostLeader;
+
     ElectionTimer(RatisMember member, RatisTransport transport) {
         this.member = member;
         this.transport = transport;
@@ -73,6 +81,27 @@ final class ElectionTimer {
         silentTicks.set(0);
         deferredUntilTick = 0;
         wonUntilTick = 0;
+        toleratedTicks = 0;
+        hasPeerLostLeader = false;
+    }
+
+    /** Ends the tolerance of the leader's silence, because a candidate with a shorter log cannot win by itself. */
+    synchronized void recordPeerCampaign() {
+        hasPeerLostLeader = true;
+    }
+
+    /** Returns whether this member must not campaign yet, because its own node has had delays like the leader's. */
+    boolean toleratesSilence() {
+        Leader leader = lastLeader;
+        if (leader == null
+                || leader.term() != member.getDivision().getInfo().getCurrentTerm()
+                || isDisconnected(leader)) {
+            return false;
+        }
+        int maxTicks = member.getHost().localDelays().computeToleratedTicks(System.nanoTime());
+        synchronized (this) {
+            return !hasPeerLostLeader && silentTicks.get() < SILENT_TICKS && SILENT_TICKS + toleratedTicks < maxTicks;
+        }
     }
 
     /**
@@ -129,6 +158,12 @@ final class ElectionTimer {
 
     /** Counts ticks instead of time, so that a pause of this process is not taken for the leader's silence. */
     void onTick() {
+        if (silentTicks.get() == SILENT_TICKS - 1 && toleratesSilence()) {
+            if (countToleratedTick() % PROBE_INTERVAL_TICKS == 0) {
+                probeVoters();
+            }
+            return;
+        }
         Leader leader = lastLeader;
         int minTicks = leader != null && isDisconnected(leader) ? SILENT_TICKS : 0;
         int overdueTicks = silentTicks.updateAndGet(ticks -> Math.max(minTicks, ticks + 1)) - SILENT_TICKS;
@@ -176,6 +211,11 @@ final class ElectionTimer {
 
     private boolean isDisconnected(Leader leader) {
         return member.getHost().rpc().isDisconnected(leader.address());
+    }
+
+    /** Returns the number of earlier such ticks. */
+    private synchronized int countToleratedTick() {
+        return toleratedTicks++;
     }
 
     private synchronized boolean isDeferred() {

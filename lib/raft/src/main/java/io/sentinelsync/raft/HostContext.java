@@ -31,7 +31,8 @@ record HostContext(
         LongSupplier retainedEntryCount,
         List<LongUnaryOperator> seenIndexSources,
         ByteBudget applyBudget,
-        AtomicBoolean acceptsLeadership) {
+        AtomicBoolean acceptsLeadership,
+        LocalDelayTracker localDelays) {
 
     long getSeenIndex(long groupId) {
         return seenIndexSources.stream()

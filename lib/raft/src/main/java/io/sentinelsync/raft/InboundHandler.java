@@ -192,6 +192,7 @@ final class InboundHandler {
                         .clearShouldShutdown()
                         .build();
         if (request.getPreVote()) {
+            timer.recordPeerCampaign();
             boolean isGranted =
                     (reply.getServerReply().getSuccess() || timer.overridesRefusal(candidate, candidateEntry))
                             && timer.admitPreVote(candidate);

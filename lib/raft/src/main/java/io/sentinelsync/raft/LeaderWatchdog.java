@@ -26,6 +26,7 @@ final class LeaderWatchdog {
 
     private int ticksWithoutQuorum;
     private int faultScore;
+    private int toleratedFaultScore;
     private long previousFollowerIndex = -1;
     private long previousFlushIndex = -1;
     private boolean isBulkLoading;
@@ -44,6 +45,11 @@ final class LeaderWatchdog {
         doublingCount = (int) Longs.constrainToRange(term - bulkLoadStartTerm, 0, MAX_DOUBLING_COUNT);
     }
 
+    /** A fault must outlast {@code tickCount} ticks, because the delays of an overloaded node look like one. */
+    void setToleratedTicks(int tickCount) {
+        toleratedFaultScore = tickCount * FAULT_PENALTY;
+    }
+
     /** {@code followerIndex} is the index that all responsive followers have synced, or -1. */
     Action recordSample(boolean hasQuorum, boolean reachable, long flushIndex, long followerIndex) {
         ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
@@ -56,7 +62,8 @@ final class LeaderWatchdog {
         previousFlushIndex = flushIndex;
         previousFollowerIndex = followerIndex;
         int maxFaultScore = reachable ? MAX_FAULT_SCORE << doublingCount : MAX_FAULT_SCORE;
-        if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM && faultScore < maxFaultScore) {
+        if (ticksWithoutQuorum < MAX_TICKS_WITHOUT_QUORUM
+                && faultScore < Math.max(maxFaultScore, toleratedFaultScore)) {
             return Action.NONE;
         }
         clearSamples();

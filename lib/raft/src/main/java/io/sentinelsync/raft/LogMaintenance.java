@@ -74,15 +74,18 @@ final class LogMaintenance {
             }
         }
         member.setReplicatedIndex(lowestIndex);
+        boolean hasQuorum = 2 * responsiveCount > voterCount;
+        if (!hasQuorum && toleratesSilence(member)) {
+            watchdog.clearSamples();
+            return;
+        }
+        watchdog.setToleratedTicks(member.getHost().localDelays().computeToleratedTicks(System.nanoTime()));
         // When load saturates every disk, the leader is behind by chance and no follower would do better.
         long followerIndex = hasFastFollower ? slowestFollowerIndex : -1;
         // A node with a stalled loop answers heartbeats, but no other calls.
         boolean isStalled = member.getHost().rpc().hasStalledLoop();
         switch (watchdog.recordSample(
-                2 * responsiveCount > voterCount,
-                (reachable && !isStalled) || voterCount == 1,
-                flushIndex,
-                followerIndex)) {
+                hasQuorum, (reachable && !isStalled) || voterCount == 1, flushIndex, followerIndex)) {
             case NONE -> {}
             case STEP_DOWN -> {
                 LOG.warn(
@@ -98,6 +101,31 @@ final class LogMaintenance {
                 Futures.ignoreResult(member.getLeaderOperations().handOverLeadership());
             }
         }
+    }
+
+    /**
+     * Returns whether a leader without prompt replies from a majority should wait for them. A step-down only helps if the other voters
+     * can elect a leader that does better, and it discards the work of the state machine's leader.
+     */
+    private static boolean toleratesSilence(RatisMember member) {
+        List<PipelinedAppender> voters = member.getAppenders().stream()
+                .filter(appender -> member.getDivision().getRaftConf().getPeer(appender.getFollowerId()) != null)
+                .toList();
+        int majorityCount = (voters.size() + 1) / 2 + 1;
+        List<PipelinedAppender> connected = voters.stream()
+                .filter(appender -> !member.getHost()
+                        .rpc()
+                        .isDisconnected(appender.getMember().address()))
+                .toList();
+        long toleratedNanos = connected.size() < majorityCount
+                ? LocalDelayTracker.MAX_TOLERATED_SILENCE.toNanos()
+                : Math.max(
+                        QUORUM_SILENCE_NANOS,
+                        member.getHost().localDelays().computeToleratedSilenceNanos(System.nanoTime()));
+        long awaitedCount = connected.stream()
+                .filter(appender -> appender.getUnansweredNanos() < toleratedNanos)
+                .count();
+        return 1 + awaitedCount >= majorityCount;
     }
 
     private static String describeFault(boolean isStalled, boolean isReachable) {

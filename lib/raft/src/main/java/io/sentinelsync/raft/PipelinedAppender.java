@@ -68,6 +68,9 @@ final class PipelinedAppender extends LogAppenderBase {
     private final InlineSerialExecutor executor;
     private final RemovalGate removalGate;
     private final FollowerHealth health = new FollowerHealth();
+    private final RatisQuorumCheck ratisQuorumCheck;
+    private final long createdAtNanos = System.nanoTime();
+    private volatile long respondedAtNanos;
     private volatile boolean running;
     private volatile long purgeHoldEndNanos = System.nanoTime();
     private volatile Mode mode;
@@ -97,6 +100,12 @@ final class PipelinedAppender extends LogAppenderBase {
         removalGate = new RemovalGate(member, follower.getId());
         nextIndex = division.getRaftLog().getNextIndex();
         mode = leaderState.isFollowerBootstrapping(follower) ? Mode.PROBING : Mode.STREAMING;
+        respondedAtNanos =
+                createdAtNanos - follower.getLastRpcResponseTime().elapsedTime().toLong(TimeUnit.NANOSECONDS);
+        ratisQuorumCheck = new RatisQuorumCheck(follower);
+        if (mode == Mode.STREAMING) {
+            ratisQuorumCheck.postponeCheck();
+        }
         // Ratis promotes a joining member only after this.
         follower.setAttemptedToInstallSnapshot();
     }
@@ -145,8 +154,14 @@ final class PipelinedAppender extends LogAppenderBase {
         return mode == Mode.SNAPSHOTTING || System.nanoTime() - purgeHoldEndNanos < 0;
     }
 
+    /** Exceeds an election timeout before the first reply. */
     long getSilenceNanos() {
-        return getFollower().getLastRpcResponseTime().elapsedTime().toLong(TimeUnit.NANOSECONDS);
+        return System.nanoTime() - respondedAtNanos;
+    }
+
+    /** Like {@link #getSilenceNanos}, but omits the time before this appender could send its first request. */
+    long getUnansweredNanos() {
+        return Math.min(getSilenceNanos(), System.nanoTime() - createdAtNanos);
     }
 
     void onTick() {
@@ -389,7 +404,13 @@ final class PipelinedAppender extends LogAppenderBase {
             member.getHost().pool().execute(() -> onFollowerTerm(reply.body().getTerm()));
             return null;
         }
-        getFollower().updateLastRpcResponseTime();
+        respondedAtNanos = System.nanoTime();
+        if (isJoining()) {
+            // Ratis promotes or gives up a joining member by this time.
+            getFollower().updateLastRpcResponseTime();
+        } else {
+            ratisQuorumCheck.postponeCheck();
+        }
         return reply.body();
     }
 

@@ -84,7 +84,8 @@ final class RatisHost implements RaftHost {
                 () -> RatisSettings.computeRetainedEntryCount(MemoryBudget.getHeapBytes(), logs.size()),
                 new CopyOnWriteArrayList<>(),
                 MemoryBudget.createOversizedItemBudget(),
-                new AtomicBoolean(true));
+                new AtomicBoolean(true),
+                new LocalDelayTracker(Duration.ofMillis(TICK_MILLIS)));
         registerHandlers(rpc::register);
     }
 
@@ -236,13 +237,14 @@ final class RatisHost implements RaftHost {
     private void runTick() {
         List<PipelinedAppender> appenders =
                 listOpenLogs().flatMap(RatisLog::listAppenders).toList();
-        if (!appenders.isEmpty()) {
-            try {
-                // One task sends the heartbeats of all groups, so that those to one peer share one write.
-                context.rpc().getLivenessLoop().execute(() -> appenders.forEach(PipelinedAppender::onTick));
-            } catch (RejectedExecutionException e) {
-                // This node is stopping, and sends no more messages.
-            }
+        try {
+            // One task sends the heartbeats of all groups, so that those to one peer share one write.
+            context.rpc().getLivenessLoop().execute(() -> {
+                context.localDelays().recordTick(System.nanoTime());
+                appenders.forEach(PipelinedAppender::onTick);
+            });
+        } catch (RejectedExecutionException e) {
+            // This node is stopping, and sends no more messages.
         }
         listOpenLogs().forEach(RatisLog::onTick);
     }

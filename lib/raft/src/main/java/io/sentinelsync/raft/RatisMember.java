@@ -72,7 +72,10 @@ final class RatisMember {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(properties)
                 .setParameters(parameters)
-                .setStateMachine(adapter)
+                .setStateMachineRegistry(groupId -> {
+                    RatisSettings.setCampaignDelay(properties);
+                    return adapter;
+                })
                 .setThreadGroup(Thread.currentThread().getThreadGroup())
                 .build();
         division = server.getDivision(group.getDirectory().getRatisGroupId());

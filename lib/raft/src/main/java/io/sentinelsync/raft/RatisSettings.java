@@ -24,6 +24,8 @@ final class RatisSettings {
     /** Ratis keeps a record on the heap for every entry of the log, also in the segments that it has evicted. */
     private static final int HEAP_BYTES_PER_ENTRY = 200;
 
+    private static final TimeDuration NEVER = TimeDuration.valueOf(3650, TimeUnit.DAYS);
+
     private RatisSettings() {}
 
     /**
@@ -52,7 +54,9 @@ final class RatisSettings {
         var properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         // The default closes the server after a long pause and leaves the process running without it.
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
+        // The server also takes this as the pause of the process after which its leader steps down.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
         RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
         RaftServerConfigKeys.setStagingTimeout(properties, scaleTimeout(5000));
 
@@ -60,7 +64,6 @@ final class RatisSettings {
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, scaleTimeout(MAX_ELECTION_TIMEOUT_MILLIS));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, scaleTimeout(campaignsFirst ? 100 : 400));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, scaleTimeout(campaignsFirst ? 120 : 700));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, scaleTimeout(600));
 
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         // InboundHandler already serializes appends; composing them adds two thread hand-offs.
@@ -82,6 +85,14 @@ final class RatisSettings {
         // No call ID is ever retried.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.valueOf(100, TimeUnit.MILLISECONDS));
         return properties;
+    }
+
+    /**
+     * Sets how long a leader that Ratis has deposed waits before it campaigns. Must be called after the server has read {@code
+     * properties} and before its division does, because they use this key for different purposes.
+     */
+    static void setCampaignDelay(RaftProperties properties) {
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, scaleTimeout(600));
     }
 
     private static TimeDuration scaleTimeout(int defaultMillis) {

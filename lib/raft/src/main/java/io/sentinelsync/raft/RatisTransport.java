@@ -56,7 +56,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         // A voter counts a granted pre-vote as a message from its leader, and would then refuse the ElectionTimer's.
-        if (request.getPreVote() && member.getElectionTimer().isActive()) {
+        ElectionTimer timer = member.getElectionTimer();
+        if (request.getPreVote() && (timer.isActive() || timer.toleratesSilence())) {
             throw new IOException("The election timer starts this election");
         }
         return sendVoteRequest(request);

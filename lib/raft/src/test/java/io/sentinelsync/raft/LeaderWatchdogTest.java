@@ -36,6 +36,16 @@ class LeaderWatchdogTest {
     }
 
     @Test
+    void handsOverOnlyAfterFaultThatOutlastsTheToleratedTicks() {
+        watchdog.setToleratedTicks(40);
+
+        assertThat(Stream.generate(() -> watchdog.recordSample(true, false, 0, 0))
+                        .limit(39))
+                .containsOnly(LeaderWatchdog.Action.NONE);
+        assertThat(watchdog.recordSample(true, false, 0, 0)).isEqualTo(LeaderWatchdog.Action.HAND_OVER);
+    }
+
+    @Test
     void toleratesOccasionalSlowSync() {
         assertThat(recordSamples(1000, tick -> tick % 40 < 5 ? tick - tick % 40 : tick))
                 .containsOnly(LeaderWatchdog.Action.NONE);

@@ -55,6 +55,14 @@ class RatisInternalsTest {
                         "484ae2ad2da3",
                         "ElectionTimer: the election timeout is sampled once for each random interval"),
                 Arguments.of(
+                        "impl/FollowerInfoImpl",
+                        "2fea6be59b88",
+                        "RatisQuorumCheck: lastRpcResponseTime decides whether the leader has a majority"),
+                Arguments.of(
+                        "impl/RaftServerProxy",
+                        "8fa50b31f228",
+                        "RatisSettings: the pause monitor reads the step-down wait time before the state machine registry is called"),
+                Arguments.of(
                         "impl/StateMachineUpdater",
                         "d797d9d5fb78",
                         "StateMachineAdapter: one thread applies entries, also while the server closes"),
