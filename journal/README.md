@@ -134,6 +134,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Messages, wake-ups and collector threads](measurements/wake-ups.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [Release 0.6 on many machines, and 2 TB](measurements/release-0.6-at-scale.md)
+- [Release 0.7 on many machines](measurements/release-0.7-at-scale.md)
 
 ### Tests and tools
 
@@ -408,6 +409,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A partial checkpoint tore a small live transaction](bugs/gateway/bug-small-live-checkpoint-torn.md)
 - [Checkpoint requests were retried without pause during a snapshot](bugs/gateway/bug-snapshot-fails-requests-at-once.md)
 - [A deployment left a full gateway without sockets or files](bugs/gateway/bug-streams-keep-reserved-descriptors.md)
+- [New clients read storage in a loop while a stream published nothing](bugs/gateway/bug-summary-read-loop.md)
 - [A token was checked only once, against a copy that could be stale](bugs/gateway/bug-token-checked-only-once.md)
 - [Urgent connects starved all others](bugs/gateway/bug-urgent-connects-starve-others.md)
 - [A row that took a WebSocket link over 90 s never arrived](bugs/gateway/bug-websocket-keepalives-behind-data.md)

@@ -121,6 +121,10 @@ final class BucketCursor {
         return new CheckpointLine.Bucket(getClientName(), summary.checksum(), announcedCount, priority, reasons);
     }
 
+    BucketSummary getAnnouncedSummary() {
+        return new BucketSummary(announcedChecksum, announcedCount, announcedLastOpId);
+    }
+
     boolean hasUnsentOperations() {
         return nextRange != null || afterOpId < announcedLastOpId;
     }

@@ -47,6 +47,8 @@ final class BucketSelection {
     private List<BucketCursor> announcedCursors = List.of();
     private @Nullable StreamId announcedStreamId;
     private boolean isResolutionAnnounced;
+    /** The last checkpoint whose summaries the cursors have received, even if it needed no line. */
+    private long comparedCheckpointId;
 
     BucketSelection(StreamRequest request) {
         context = request.context();
@@ -89,6 +91,11 @@ final class BucketSelection {
             }
         }
         return true;
+    }
+
+    /** Returns whether each of {@link #getCursors} has its bucket's summary at {@code checkpointId}. */
+    boolean hasSummariesAt(long checkpointId) {
+        return isResolutionAnnounced && comparedCheckpointId == checkpointId;
     }
 
     /** Returns whether the last evaluation was too large for the actor's executor. */
@@ -152,6 +159,7 @@ final class BucketSelection {
     CheckpointLine announceCheckpoint(
             StreamId streamId, long checkpointId, List<BucketSummary> summaries, boolean isRequired) {
         boolean isFull = !streamId.equals(announcedStreamId);
+        comparedCheckpointId = checkpointId;
         List<CheckpointLine.Bucket> updatedBuckets = new ArrayList<>(2);
         for (int index = 0; index < cursors.size(); index++) {
             BucketCursor cursor = cursors.get(index);

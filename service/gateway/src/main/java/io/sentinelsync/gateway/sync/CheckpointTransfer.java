@@ -259,7 +259,10 @@ final class CheckpointTransfer {
             }
             minimumCheckpointId = Math.max(minimumCheckpointId, cursor.getAfterOpId());
             found[index] = cursor.getBucket().findSummary(getCheckpointId());
-            if (found[index] == null) {
+            if (found[index] == null && selection.hasSummariesAt(getCheckpointId())) {
+                // Another transfer follows each one that has read from storage, so it must not read the same again.
+                found[index] = cursor.getAnnouncedSummary();
+            } else if (found[index] == null) {
                 missingIndexes.add(index);
             }
         }

@@ -213,6 +213,22 @@ class SessionTest {
         assertThat(ana.client.getRows()).containsOnlyKeys("jobs/published", "jobs/unpublished", "jobs/concurrent");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"jobs", "memberships"})
+    void stopsReadingStorageWhileOperationsStayUnpublished(String collection) {
+        source.writeDocument("jobs", "1", "ana", "published");
+        long checkpointId = simulation.publishCheckpoint();
+        source.writeDocument(collection, "2", "ana", "unpublished");
+        stream.consumeEvents(1);
+        SimulatedClient ana = simulation.connectClient("ana");
+        int readCount = cluster.getStorageReadCount();
+
+        simulation.deliverMessages();
+
+        assertThat(ana.client.getCheckpointId()).isEqualTo(checkpointId);
+        assertThat(cluster.getStorageReadCount()).isEqualTo(readCount);
+    }
+
     @Test
     void servesLastCheckpointToNewClientWhileOperationsAreUnpublished() {
         source.writeDocument("jobs", "1", "ana", "published");

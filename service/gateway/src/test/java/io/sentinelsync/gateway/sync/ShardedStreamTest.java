@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parameterized test affects each of four shards in turn, so it covers the shards with and without the client's buckets. */
 class ShardedStreamTest {
@@ -111,10 +110,6 @@ class ShardedStreamTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "While a client's bucket is ahead of the common checkpoint, its session reads that bucket's summary again and again.",
-            withExceptions = AssertionError.class)
     void readsNoStorageForIdleClientWhileShardsAreAtDifferentCheckpoints() {
         writeTransaction("first");
         long commonId = simulation.publishCheckpoint();
