@@ -569,6 +569,16 @@ public final class IngestService implements AutoCloseable {
         }
 
         @Override
+        public void setReadAhead(boolean isAllowed) {
+            cursor.setReadAhead(isAllowed);
+        }
+
+        @Override
+        public boolean hasRequestedEvents() {
+            return cursor.hasRequestedEvents();
+        }
+
+        @Override
         public void close() {
             cursor.close();
         }
@@ -585,6 +595,16 @@ public final class IngestService implements AutoCloseable {
         @Override
         public CompletableFuture<Batch> fetchBatch(long targetBytes) {
             return supplyAsync(() -> new Batch(traceBumps(cursor.fetchBatch(targetBytes)), cursor.hasAdvanced()), pool);
+        }
+
+        @Override
+        public void setReadAhead(boolean isAllowed) {
+            cursor.setReadAhead(isAllowed);
+        }
+
+        @Override
+        public boolean hasRequestedEvents() {
+            return cursor.hasRequestedEvents();
         }
 
         @Override

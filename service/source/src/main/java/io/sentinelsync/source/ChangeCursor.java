@@ -24,6 +24,17 @@ public interface ChangeCursor extends AutoCloseable {
         return false;
     }
 
+    /**
+     * Lets the cursor request events before the fetches that return them, or ends that. It is off at first, and only a shared cursor on
+     * Azure DocumentDB reads ahead. Call it between fetches. It never blocks.
+     */
+    default void setReadAhead(boolean isAllowed) {}
+
+    /** Returns whether a later fetch can return events that the cursor had requested when the last fetch ended. It never blocks. */
+    default boolean hasRequestedEvents() {
+        return false;
+    }
+
     /** Never blocks or fails. Any thread may call it; a fetch in progress still runs until its reply or timeout. */
     @Override
     void close();

@@ -29,6 +29,14 @@ public interface AsyncCursor extends AutoCloseable {
     /** Completes with the next events, or with none after a short wait. After a failure, the caller closes the cursor. */
     CompletableFuture<Batch> fetchBatch(long targetBytes);
 
+    /** See {@link ChangeCursor#setReadAhead}. */
+    default void setReadAhead(boolean isAllowed) {}
+
+    /** See {@link ChangeCursor#hasRequestedEvents}. */
+    default boolean hasRequestedEvents() {
+        return false;
+    }
+
     /** Never blocks or fails. Any thread may call it. */
     @Override
     void close();

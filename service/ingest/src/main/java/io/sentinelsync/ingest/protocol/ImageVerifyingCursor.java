@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * has the next bump's counter and requests, and a stream that followed those counters would answer early. So an event is
  * <em>verified</em> only if its counter is below one that was read before the fetch, which no lookup can return, or if it
  * is the successor of a verified event. While the last event is not verified, a fetch first waits until the sentinel has
- * passed the next one.
+ * passed the next one. The cursor reads ahead only within a verified run, and the sentinel is read only once the events that were
+ * requested earlier have been delivered, because a lookup for those could precede that read.
  *
  * <p>The event that ends a verified run keeps its document, from which a stream learns the cause. No consumer accepts it
  * without a successor. Further unverified events lose their documents.
@@ -62,7 +63,8 @@ class ImageVerifyingCursor implements AsyncCursor {
 
     @Override
     public CompletableFuture<Batch> fetchBatch(long targetBytes) {
-        if (lastVerified != null || nextCounter < readCounter) {
+        cursor.setReadAhead(lastVerified != null);
+        if (lastVerified != null || nextCounter < readCounter || cursor.hasRequestedEvents()) {
             pollNanos = MIN_POLL_NANOS;
             return cursor.fetchBatch(targetBytes).thenApply(this::verifyEvents);
         }
@@ -98,6 +100,8 @@ class ImageVerifyingCursor implements AsyncCursor {
             hasBreak = false;
             readCounter = 0;
             lastVerified = null;
+            // No read precedes an event that is already requested, so it could be an unverified successor.
+            keepsNextDocument &= !cursor.hasRequestedEvents();
         }
         return new Batch(verified, batch.hasAdvanced(), batch.withheldBytes());
     }

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 class ImageVerifyingCursorTest {
     private final Queue<List<ChangeEvent>> batches = new ArrayDeque<>();
     private long presentCounter = 100;
+    private boolean isReadAheadAllowed;
+    private boolean hasRequestedEvents;
     private final AsyncCursor cursor = new ImageVerifyingCursor(
             new QueuedCursor(),
             createSentinel(97).getId(),
@@ -47,6 +49,21 @@ class ImageVerifyingCursorTest {
         assertThat(fetchCounters()).containsExactly(51L);
     }
 
+    @Test
+    void verifiesNoEventThatWasRequestedBeforeReadOfSentinel() {
+        assertThat(fetchCounters(97)).containsExactly(97L);
+        assertThat(isReadAheadAllowed).isFalse();
+        hasRequestedEvents = true;
+        assertThat(fetchCounters(50)).containsExactly(50L);
+        assertThat(isReadAheadAllowed).isTrue();
+
+        presentCounter = 60;
+        assertThat(fetchCounters(51)).containsExactly(0L);
+        assertThat(isReadAheadAllowed).isFalse();
+        hasRequestedEvents = false;
+        assertThat(fetchCounters(52)).containsExactly(52L);
+    }
+
     /** Queues a batch, and returns the counters of the next fetch, with 0 for an event that has lost its document. */
     private List<Long> fetchCounters(long... counters) {
         batches.add(LongStream.of(counters)
@@ -67,6 +84,16 @@ class ImageVerifyingCursorTest {
         @Override
         public CompletableFuture<Batch> fetchBatch(long targetBytes) {
             return completedFuture(new Batch(batches.remove(), true));
+        }
+
+        @Override
+        public void setReadAhead(boolean isAllowed) {
+            isReadAheadAllowed = isAllowed;
+        }
+
+        @Override
+        public boolean hasRequestedEvents() {
+            return hasRequestedEvents;
         }
 
         @Override

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Chooses a batchSize, because getMore has no byte limit below 16 MiB, and no time limit while it finds events. A reply
- * that outlasts the read timeout is lost with its cursor. Not thread-safe.
+ * that outlasts the read timeout is lost with its cursor. Thread-safe.
  */
 final class BatchSizer {
     private static final int MAX_EVENT_COUNT = 8192;
@@ -29,11 +29,11 @@ final class BatchSizer {
         targetNanos = readTimeout.toNanos() / 4;
     }
 
-    int computeEventCount(long targetBytes) {
+    synchronized int computeEventCount(long targetBytes) {
         return (int) Math.max(1, Math.min(timedEventCount, targetBytes / averageEventBytes));
     }
 
-    void recordBatch(List<Bytes> rawEvents, long elapsedNanos) {
+    synchronized void recordBatch(List<Bytes> rawEvents, long elapsedNanos) {
         for (Bytes rawEvent : rawEvents) {
             averageEventBytes += (rawEvent.length() - averageEventBytes) / 64;
         }

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -38,6 +39,9 @@ final class ChangeBatchReader implements RawEventReader {
     /** Only frees the thread of an abandoned getMore whose socket is frozen. */
     private static final Duration MONITORED_READ_TIMEOUT = Duration.ofDays(1);
 
+    /** The reply of a pipelined cursor is meant to have half of the caller's {@code targetBytes}, and at most this. */
+    private static final long MAX_PIPELINED_REPLY_BYTES = 2 << 20;
+
     private final SourceClients clients;
     private final CursorHistory history;
     private final SourceDialect dialect;
@@ -53,6 +57,9 @@ final class ChangeBatchReader implements RawEventReader {
     /** Null unless the source is sharded. */
     private final @Nullable ShardSkipMonitor shardSkips;
 
+    private final GetMorePipeline pipeline;
+    private final boolean isPipelined;
+
     private @Nullable CommandCursor cursor;
     private @Nullable CompletableFuture<List<Bytes>> pendingBatch;
     private long resumeTokenHash;
@@ -60,13 +67,15 @@ final class ChangeBatchReader implements RawEventReader {
     private long advancedAtNanos;
     private boolean hasAdvanced;
     private volatile boolean isLagging = true;
+    private volatile long maxUnreadBytes;
 
-    /** Takes ownership of {@code session}, which must be bound to its server. */
+    /** Takes ownership of {@code session}, which must be bound to its server. Only a reader with {@code isPipelined} reads ahead. */
     ChangeBatchReader(
             SourceClients clients,
             PinnedSession session,
             SourceDialect dialect,
             CursorHistory history,
+            boolean isPipelined,
             Executor executor) {
         this.clients = clients;
         this.session = session;
@@ -79,6 +88,13 @@ final class ChangeBatchReader implements RawEventReader {
         ServerAddress server = requireNonNull(session.getServer());
         monitoredSession =
                 history.needsLongGetMore().get() ? clients.openBoundSession(server, MONITORED_READ_TIMEOUT) : null;
+        this.isPipelined = isPipelined;
+        PinnedSession getMoreSession = monitoredSession == null ? session : monitoredSession;
+        pipeline = new GetMorePipeline(
+                (getMore, isReadAhead, replyListener) -> getMoreSession.runGetMore(
+                        requireNonNull(cursor).getDatabase(), getMore, isReadAhead, replyListener),
+                history.transferLimit(),
+                executor);
         shardSkips = dialect == SourceDialect.SHARDED_MONGODB
                 ? new ShardSkipMonitor(
                         () -> {
@@ -115,20 +131,23 @@ final class ChangeBatchReader implements RawEventReader {
                     SourceError.SOURCE_UNAVAILABLE,
                     "The source is responsive again; the change cursor is closed to restore its shorter read timeout.");
         }
+        long replyBytes = isPipelined ? Math.min(targetBytes / 2, MAX_PIPELINED_REPLY_BYTES) : targetBytes;
         int batchSize = Math.min(
-                batchSizer.computeEventCount(targetBytes),
+                batchSizer.computeEventCount(replyBytes),
                 history.transferLimit().getMaxEventCount());
+        if (isPipelined) {
+            // If a server answered two overlapping commands from one position, the cursor must notice the repetition.
+            batchSize = Math.min(batchSize, RepeatDetector.WINDOW_EVENT_COUNT);
+            maxUnreadBytes = (TransferLimit.MAX_REPLY_COUNT - 1) * replyBytes;
+        }
         Duration awaitTime = dialect == SourceDialect.SHARDED_MONGODB
                 ? ShardedEventReader.AWAIT_TIME
                 : history.timeout().getAwaitTime();
         BsonDocument getMoreOptions = new BsonDocument("batchSize", new BsonInt32(batchSize))
                 .append("maxTimeMS", new BsonInt64(awaitTime.toMillis()));
-        long startNanos = System.nanoTime();
         List<Bytes> batch = monitoredSession == null
                 ? readDirectly(current, getMoreOptions)
                 : readMonitored(current, getMoreOptions);
-        long nowNanos = System.nanoTime();
-        batchSizer.recordBatch(batch, nowNanos - startNanos);
         if (shardSkips != null) {
             hasAdvanced |= shardSkips.checkSkip(hasAdvanced);
         }
@@ -146,12 +165,25 @@ final class ChangeBatchReader implements RawEventReader {
     }
 
     @Override
+    public void setReadAhead(boolean isAllowed) {
+        pipeline.setReadAhead(isAllowed && isPipelined);
+    }
+
+    @Override
+    public boolean hasRequestedEvents() {
+        return pendingBatch != null || pipeline.hasUnreadReplies();
+    }
+
+    @Override
     public void close() {
         try (session;
                 monitoredSession) {
             if (monitoredSession == null && pendingBatch != null) {
                 // The getMore uses session, which is not thread-safe.
                 pendingBatch.exceptionally(failure -> List.of()).join();
+            }
+            if (isPipelined) {
+                pipeline.stopCommands();
             }
             if (cursor != null) {
                 cursor.killCursor(session);
@@ -222,11 +254,19 @@ final class ChangeBatchReader implements RawEventReader {
     }
 
     private List<Bytes> runGetMore(CommandCursor current, BsonDocument getMoreOptions) {
-        long startNanos = System.nanoTime();
-        List<Bytes> batch = current.readBatch(getMoreOptions);
-        // MongoDB ends a reply early only at the end of its oplog.
-        isLagging = batch.size() >= getMoreOptions.getInt32("batchSize").getValue();
-        history.transferLimit().recordBatch(batch, System.nanoTime() - startNanos);
+        var lastReply = new AtomicReference<GetMorePipeline.Reply>();
+        List<Bytes> batch = current.readBatch(getMoreOptions, getMore -> {
+            GetMorePipeline.Reply reply = pipeline.readReply(getMore, maxUnreadBytes);
+            lastReply.set(reply);
+            return reply.document();
+        });
+        GetMorePipeline.Reply reply = lastReply.get();
+        if (reply != null) {
+            // MongoDB ends a reply early only at the end of its oplog.
+            isLagging = batch.size() >= reply.getMore().getInt32("batchSize").getValue();
+            history.transferLimit().recordBatch(batch, reply.elapsedNanos());
+            batchSizer.recordBatch(batch, reply.elapsedNanos());
+        }
         return batch;
     }
 

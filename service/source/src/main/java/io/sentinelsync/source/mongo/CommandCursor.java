@@ -6,6 +6,7 @@ import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -53,6 +54,10 @@ final class CommandCursor implements AutoCloseable {
         return cursorId == 0 && firstBatch.isEmpty();
     }
 
+    String getDatabase() {
+        return database;
+    }
+
     long getId() {
         return cursorId;
     }
@@ -64,6 +69,11 @@ final class CommandCursor implements AutoCloseable {
 
     /** Returns the next batch, which can be empty even if the cursor is not exhausted. */
     List<Bytes> readBatch(BsonDocument getMoreOptions) {
+        return readBatch(getMoreOptions, getMore -> session.runCommand(database, getMore));
+    }
+
+    /** Like {@link #readBatch(BsonDocument)}, but {@code runGetMore} supplies the reply if the cursor needs one. */
+    List<Bytes> readBatch(BsonDocument getMoreOptions, Function<BsonDocument, RawBsonDocument> runGetMore) {
         if (cursorId == 0 || !firstBatch.isEmpty()) {
             List<Bytes> batch = firstBatch;
             firstBatch = List.of();
@@ -72,7 +82,7 @@ final class CommandCursor implements AutoCloseable {
         var getMore =
                 new BsonDocument("getMore", new BsonInt64(cursorId)).append("collection", new BsonString(collection));
         getMore.putAll(getMoreOptions);
-        return parseReply(session.runCommand(database, getMore));
+        return parseReply(runGetMore.apply(getMore));
     }
 
     @Override

@@ -36,6 +36,7 @@ record CursorHistory(
     void recordProgress(long nowNanos) {
         needsLongGetMore.set(false);
         selector.recordProgress();
+        transferLimit.recordProgress();
         splitPolicy.recordProgress(nowNanos);
     }
 }

@@ -57,6 +57,8 @@ final class MongoChangeCursor implements ChangeCursor {
     @GuardedBy("this")
     private @Nullable Future<List<ChangeEvent>> pendingEvents;
 
+    private volatile boolean hasRequestedEvents;
+
     MongoChangeCursor(
             RawEventReader reader,
             SourceDialect dialect,
@@ -94,6 +96,7 @@ final class MongoChangeCursor implements ChangeCursor {
                     ? resolveEvents(parseBatch(readBatch(targetBytes)))
                     : awaitEvents(pendingEvents);
             recordSentinels(events);
+            hasRequestedEvents = pendingEvents != null || reader.hasRequestedEvents();
             return events;
         } catch (SourceException e) {
             pendingEvents = null;
@@ -105,6 +108,16 @@ final class MongoChangeCursor implements ChangeCursor {
     @Override
     public synchronized boolean hasAdvanced() {
         return pendingEvents != null || reader.hasAdvanced();
+    }
+
+    @Override
+    public void setReadAhead(boolean isAllowed) {
+        reader.setReadAhead(isAllowed);
+    }
+
+    @Override
+    public boolean hasRequestedEvents() {
+        return hasRequestedEvents;
     }
 
     @Override

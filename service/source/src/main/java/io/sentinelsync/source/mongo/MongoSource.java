@@ -189,14 +189,20 @@ public final class MongoSource implements Source {
                     ? clients.getShardReadPreference()
                     : ReadPreference.primary();
             session.setAggregatePreference(shardPreference);
-            RawEventReader reader = new ChangeBatchReader(clients, session, dialect, history, cursorExecutor);
+            RawEventReader reader = new ChangeBatchReader(
+                    clients,
+                    session,
+                    dialect,
+                    history,
+                    isShared && dialect == SourceDialect.DOCUMENTDB,
+                    cursorExecutor);
             if (isShared && dialect.isMongoDb()) {
                 List<RawEventReader> parts = new ArrayList<>(List.of(reader));
                 boolean isSplit = history.splitPolicy().beginCursor(resumeAfter != null, System.nanoTime());
                 while (isSplit && parts.size() < SplitEventReader.PART_COUNT) {
                     PinnedSession partSession = clients.openBoundSession(requireNonNull(server), history.timeout());
                     partSession.setAggregatePreference(shardPreference);
-                    parts.add(new ChangeBatchReader(clients, partSession, dialect, history, cursorExecutor));
+                    parts.add(new ChangeBatchReader(clients, partSession, dialect, history, false, cursorExecutor));
                 }
                 reader = new SplitEventReader(parts, history.splitPolicy(), cursorExecutor);
             }

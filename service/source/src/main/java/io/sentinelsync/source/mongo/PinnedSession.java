@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonTimestamp;
@@ -71,8 +72,12 @@ final class PinnedSession implements AutoCloseable {
         this.recovery = recovery;
         this.sockets = sockets;
         this.isSharded = isSharded;
+        session = startSession();
+    }
+
+    private ClientSession startSession() {
         try {
-            session = client.startSession(SESSION_OPTIONS);
+            return client.startSession(SESSION_OPTIONS);
         } catch (IllegalStateException e) {
             throw DriverErrors.createClosedError(e);
         }
@@ -141,13 +146,27 @@ final class PinnedSession implements AutoCloseable {
     }
 
     RawBsonDocument runCommand(String commandDatabase, BsonDocument command) {
-        return runCommand(commandDatabase, command, false);
+        return runCommand(session, commandDatabase, command, false, replyBytes -> {});
+    }
+
+    /**
+     * Runs {@code getMore}, and passes the size of its reply to {@code replyListener} when that begins to arrive. With {@code isConcurrent}, it may
+     * run while other threads receive the replies to earlier calls.
+     */
+    RawBsonDocument runGetMore(
+            String commandDatabase, BsonDocument getMore, boolean isConcurrent, IntConsumer replyListener) {
+        if (!isConcurrent) {
+            return runCommand(session, commandDatabase, getMore, false, replyListener);
+        }
+        try (ClientSession concurrentSession = DriverInternals.shareSessionId(startSession(), session)) {
+            return runCommand(concurrentSession, commandDatabase, getMore, false, replyListener);
+        }
     }
 
     /** Returns nothing if the server refuses {@code command}. That is no failure of the server, so later sessions do not avoid it. */
     Optional<RawBsonDocument> runOptionalCommand(String commandDatabase, BsonDocument command) {
         try {
-            return Optional.of(runCommand(commandDatabase, command, true));
+            return Optional.of(runCommand(session, commandDatabase, command, true, replyBytes -> {}));
         } catch (SourceException e) {
             if (DriverErrors.isRefusal(e)) {
                 return Optional.empty();
@@ -156,7 +175,12 @@ final class PinnedSession implements AutoCloseable {
         }
     }
 
-    private RawBsonDocument runCommand(String commandDatabase, BsonDocument command, boolean isOptional) {
+    private RawBsonDocument runCommand(
+            ClientSession driverSession,
+            String commandDatabase,
+            BsonDocument command,
+            boolean isOptional,
+            IntConsumer replyListener) {
         // Mongos passes the read preference on to the source shards, whose secondaries would fail the probe of a
         // socket.
         ReadPreference shardPreference =
@@ -168,9 +192,13 @@ final class PinnedSession implements AutoCloseable {
                     addTimeLimit(command),
                     canProbe ? () -> addTimeLimit(RouterSockets.createProbe()) : null,
                     attempted -> sendCommand(
-                            commandDatabase, attempted, isSharded.getAsBoolean() ? shardPreference : readPreference),
+                            driverSession,
+                            commandDatabase,
+                            attempted,
+                            isSharded.getAsBoolean() ? shardPreference : readPreference),
                     pin::isConnectionAccepted,
-                    () -> recovery.recordChangedRoute(client)));
+                    () -> recovery.recordChangedRoute(client),
+                    replyListener));
             if (timeout != null) {
                 timeout.recordReply(startNanos, System.nanoTime());
             }
@@ -210,9 +238,10 @@ final class PinnedSession implements AutoCloseable {
         session.close();
     }
 
-    private RawBsonDocument sendCommand(String commandDatabase, BsonDocument command, ReadPreference readPreference) {
+    private RawBsonDocument sendCommand(
+            ClientSession driverSession, String commandDatabase, BsonDocument command, ReadPreference readPreference) {
         return RawBson.wrapDocument(
-                client.getDatabase(commandDatabase).runCommand(session, command, readPreference, Bytes.class));
+                client.getDatabase(commandDatabase).runCommand(driverSession, command, readPreference, Bytes.class));
     }
 
     private BsonDocument addTimeLimit(BsonDocument command) {

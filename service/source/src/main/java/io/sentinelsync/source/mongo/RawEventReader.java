@@ -1,6 +1,7 @@
 package io.sentinelsync.source.mongo;
 
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.source.ChangeCursor;
 import java.util.List;
 import org.bson.BsonDocument;
 
@@ -17,6 +18,14 @@ interface RawEventReader extends AutoCloseable {
 
     /** Returns whether the server's last reply was full, so that its change log can have further events. Thread-safe. */
     boolean isLagging();
+
+    /** See {@link ChangeCursor#setReadAhead}. Thread-safe. */
+    default void setReadAhead(boolean isAllowed) {}
+
+    /** Returns whether a getMore has been sent whose events {@link #readBatch} has not returned. Only {@link #setReadAhead} needs this. */
+    default boolean hasRequestedEvents() {
+        return false;
+    }
 
     /** Also ends a getMore that the server is still executing. */
     @Override

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -35,6 +36,10 @@ final class SocketInspector implements ConnectionPoolListener {
         final BsonDocument command = new BsonDocument();
         final @Nullable Supplier<BsonDocument> sentinelProbe;
         final BooleanSupplier acceptsConnection;
+        final IntConsumer replyListener;
+
+        /** False during the handshake of a new socket. */
+        boolean hasSocket;
 
         /** The socket that received a probe instead of the command. */
         @Nullable
@@ -52,10 +57,12 @@ final class SocketInspector implements ConnectionPoolListener {
         Attempt(
                 BsonDocument original,
                 @Nullable Supplier<BsonDocument> sentinelProbe,
-                BooleanSupplier acceptsConnection) {
+                BooleanSupplier acceptsConnection,
+                IntConsumer replyListener) {
             command.putAll(original);
             this.sentinelProbe = sentinelProbe;
             this.acceptsConnection = acceptsConnection;
+            this.replyListener = replyListener;
         }
 
         void replaceCommand(ConnectionId socket, BsonDocument probe) {
@@ -83,15 +90,17 @@ final class SocketInspector implements ConnectionPoolListener {
      * It also fails unsent if the socket leads directly to a member of a sharded cluster.
      *
      * @param sentinelProbe creates the probe of {@link RouterSockets}; null if {@code command} is not for the sentinel's database
+     * @param replyListener receives the size of the reply to {@code command} when that begins to arrive, and never that of a probe's reply
      */
     RawBsonDocument runCommand(
             BsonDocument command,
             @Nullable Supplier<BsonDocument> sentinelProbe,
             Function<BsonDocument, RawBsonDocument> sendCommand,
             BooleanSupplier acceptsConnection,
-            Runnable onMismatch) {
+            Runnable onMismatch,
+            IntConsumer replyListener) {
         for (int count = 0; count < MAX_ATTEMPT_COUNT; count++) {
-            var attempt = new Attempt(command, sentinelProbe, acceptsConnection);
+            var attempt = new Attempt(command, sentinelProbe, acceptsConnection, replyListener);
             RawBsonDocument reply;
             currentAttempt.set(attempt);
             try {
@@ -122,6 +131,14 @@ final class SocketInspector implements ConnectionPoolListener {
                 "raise maxLifeTimeMS and maxIdleTimeMS in source.uri.");
     }
 
+    /** The driver calls this on the thread that is about to receive a reply of {@code replyBytes}. */
+    void recordReplyStart(int replyBytes) {
+        Attempt attempt = currentAttempt.get();
+        if (attempt != null && attempt.hasSocket && attempt.probedSocket == null) {
+            attempt.replyListener.accept(replyBytes);
+        }
+    }
+
     private boolean acceptProbe(ConnectionId socket, OptionalLong requiredCounter, RawBsonDocument reply) {
         if (requiredCounter.isPresent()) {
             return routerSockets.acceptProbe(socket, requiredCounter.getAsLong(), reply);
@@ -145,6 +162,7 @@ final class SocketInspector implements ConnectionPoolListener {
         if (attempt == null) {
             return;
         }
+        attempt.hasSocket = true;
         ConnectionId socket = event.getConnectionId();
         BsonValue processId = processIds.getOrDefault(socket.getLocalValue(), BsonNull.VALUE);
         ServerAddress server = socket.getServerId().getAddress();

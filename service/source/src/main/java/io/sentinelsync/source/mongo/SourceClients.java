@@ -348,9 +348,11 @@ final class SourceClients implements AutoCloseable {
         }
         return readClients.computeIfAbsent(
                 readTimeout,
-                timeout -> MongoClients.create(configureClient(timeout, READ_CLIENT_HEARTBEAT)
-                        .applyToClusterSettings(this::applyDiscoveredSeeds)
-                        .build()));
+                timeout -> DriverInternals.createClient(
+                        configureClient(timeout, READ_CLIENT_HEARTBEAT)
+                                .applyToClusterSettings(this::applyDiscoveredSeeds)
+                                .build(),
+                        sockets::recordReplyStart));
     }
 
     /** Replaces the URI's seeds, which may be down, with the members of the replica set whose primary {@link #writeClient} reaches. */

@@ -297,7 +297,7 @@ class ChangeCursorIT extends MongoSourceFixture {
         CursorHistory history = CursorHistory.create(TIMEOUT, clients.getHealth());
         PinnedSession session = clients.openReadSession(history.timeout(), candidate -> true);
         clients.detectDialect(session);
-        var reader = new ChangeBatchReader(clients, session, dialect, history, executor);
+        var reader = new ChangeBatchReader(clients, session, dialect, history, false, executor);
         reader.openCursor(database, ChangeStreamCommands.createAggregate(dialect, database, STREAM, FILTER, null));
         var member = new MemberMonitor(history.selector(), session);
         return new MongoChangeCursor(
