@@ -83,7 +83,10 @@ public interface ReplicatedLog extends AutoCloseable {
     /** See {@link LogStateMachine#isBulkLoading}. */
     boolean isBulkLoading();
 
-    /** See {@link LogStateMachine#isReducingBacklog}. */
+    /**
+     * Returns whether a successor would have to repeat this leader's work: see {@link LogStateMachine#isReducingBacklog}. That also
+     * holds while {@link #isRecoveryUnverified}, because each leader verifies a recovery from the start.
+     */
     boolean isReducingBacklog();
 
     /** Returns true if every member is empty and none may found the group, so that it cannot start. */

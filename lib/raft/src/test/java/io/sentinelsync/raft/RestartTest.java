@@ -292,7 +292,9 @@ class RestartTest {
             group.awaitConvergence();
             ReplicatedLog leader = group.getNode(group.awaitLeader()).log();
             assertThat(leader.isRecoveryUnverified()).isTrue();
+            assertThat(leader.isReducingBacklog()).isTrue();
             leader.markRecoveryVerified();
+            assertThat(leader.isReducingBacklog()).isFalse();
             await().until(() -> !group.getNode(1).log().isRecoveryUnverified()
                     && !group.getNode(2).log().isRecoveryUnverified());
         }
