@@ -16,7 +16,7 @@ import java.util.Set;
  *
  * @param failed set when the node has been unreachable for the replacement timeout, and cleared when it returns
  * @param supportedFeatureLevel the highest level of the release that the node last ran
- * @param restartSequence higher for a node that has restarted later; 0 if it has not restarted at feature level 3
+ * @param restartSequence higher for a replicator that has restarted later; 0 if it has not restarted at feature level 3
  */
 public record NodeRecord(
         NodeId id,

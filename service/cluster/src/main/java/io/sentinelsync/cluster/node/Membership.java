@@ -121,7 +121,11 @@ public final class Membership {
                         ? existing.withSupportedFeatureLevel(FeatureLevel.LATEST)
                         : record.withLifecycle(existing.lifecycle()).withFailed(existing.failed());
                 if (!existing.awaitsRegistration()) {
-                    record = record.withRestartSequence(computeNextRestartSequence(metadataView));
+                    // Updates commit one at a time, so each gateway's would delay the replicators after a full restart.
+                    record = record.withRestartSequence(
+                            record.hasRole(Role.REPLICATOR)
+                                    ? computeNextRestartSequence(metadataView)
+                                    : existing.restartSequence());
                 }
             }
         }

@@ -42,6 +42,17 @@ class MembershipTest {
     }
 
     @Test
+    void restartWithoutReplicatorRoleChangesNothing() {
+        IntStream.of(0, 1, 2, 1).forEach(this::registerNode);
+        registerNode(1, Set.of(Role.GATEWAY, Role.STORAGE));
+        List<NodeRecord> registered = metadata.list(NodeRecord.TABLE);
+
+        registerNode(1, Set.of(Role.GATEWAY, Role.STORAGE));
+
+        assertThat(metadata.list(NodeRecord.TABLE)).isEqualTo(registered);
+    }
+
+    @Test
     void raisesEarlierMetadataToMinimumLevelWhileOtherNodesAreAbsent() {
         registerNode(0);
         var changes = new MetadataChanges();
