@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A session needs one of the {@link AdmissionSlots}. When many wait, they start in batches at the ticks, and a batch shares
- *       its head reads, subscriptions and storage reads.
+ *       its head reads, subscriptions and storage reads. {@link SlotAccount} keeps the batches large.
  *   <li>A session is urgent if its client waits for a confirmation. Urgent sessions have slots of their own, so neither kind can
  *       starve the other.
  *   <li>A session whose read of the metadata or of a head fails returns to the queue. Sessions of the same streams then start
@@ -130,6 +130,10 @@ final class AdmissionQueue {
     private final Map<Session, Entry> entries = new LinkedHashMap<>();
 
     private final Map<Route, Outage> outages = new HashMap<>();
+
+    /** Of {@link #otherClass} only, because an urgent session must not wait for the end of a pause. */
+    private final SlotAccount account = new SlotAccount();
+
     private long entryCount;
     private long backlogTickCount;
     private boolean hasWaitingEntries;
@@ -212,16 +216,24 @@ final class AdmissionQueue {
         }
     }
 
-    private static void releaseSlots(PriorityClass priorityClass, long nowNanos) {
-        priorityClass.slotHolders.removeIf(
+    private void releaseSlots(PriorityClass priorityClass, long nowNanos) {
+        Set<Entry> holders = priorityClass.slotHolders;
+        int heldCount = holders.size();
+        long oldestAgeNanos = heldCount == 0 ? 0 : nowNanos - holders.iterator().next().startedAtNanos;
+        boolean hasReleasedSlot = holders.removeIf(
                 entry -> !entry.session.isStarting() || nowNanos - entry.startedAtNanos >= SLOT_TIMEOUT_NANOS);
+        if (priorityClass == otherClass) {
+            account.onTick(slots.getShare(), heldCount, oldestAgeNanos, hasReleasedSlot);
+        }
     }
 
     private void startSessions(PriorityClass priorityClass, long nowNanos) {
         if (priorityClass.waitingEntries.isEmpty()) {
             return;
         }
-        int freeCount = slots.getShare() - priorityClass.slotHolders.size();
+        int share = slots.getShare();
+        int freeCount =
+                (priorityClass == otherClass ? account.getLimit(share) : share) - priorityClass.slotHolders.size();
         long maxCount = Math.min(priorityClass.backlogAllowance, MAX_CONNECTS_PER_TICK);
         List<Runnable> starts = new ArrayList<>();
         for (Entry entry : priorityClass.waitingEntries) {

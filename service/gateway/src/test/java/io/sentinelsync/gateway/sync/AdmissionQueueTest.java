@@ -54,6 +54,25 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void startsLargeBatchesAfterFastConnects() {
+        delayTicks();
+        simulation.deliverMessages();
+        // Other rule sets leave each actor four slots.
+        IntStream.range(0, 15).forEach(count -> simulation.admissionSlots.recordWaiting(true));
+        connectClients("user", 10 * MIN_SLOT_COUNT, 0);
+
+        int largestBatchSize = 0;
+        for (int count = 0; count < 100; count++) {
+            int previousCount = countAdmittedSessions(0);
+            simulation.advanceTime(TICK_MILLIS);
+            largestBatchSize = Math.max(largestBatchSize, countAdmittedSessions(0) - previousCount);
+        }
+
+        assertThat(largestBatchSize).isBetween(SlotAccount.BATCH_SIZE - 4, SlotAccount.BATCH_SIZE);
+        assertThat(countAdmittedSessions(0)).isLessThanOrEqualTo(100 * 4 + SlotAccount.BATCH_SIZE);
+    }
+
+    @Test
     void freesSlotsOfSessionsWhoseBucketsStayUnavailable() {
         delayTicks();
         simulation.cluster.holdStorageReplies();
