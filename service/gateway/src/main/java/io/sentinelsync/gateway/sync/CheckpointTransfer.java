@@ -94,6 +94,7 @@ final class CheckpointTransfer {
 
     private boolean isStarted;
     private boolean hasReadLookups;
+    private boolean hasReadPages;
     /** Set when a worker has evaluated the rules, until the lookups that it lacked are read. */
     private boolean isEvaluated;
 
@@ -347,9 +348,11 @@ final class CheckpointTransfer {
                                         point,
                                         cursors,
                                         partials == null ? Integer.MAX_VALUE : PartialCheckpoints.MAX_LINE_BYTES,
+                                        partials == null && !hasReadPages,
                                         session,
                                         () -> session.isClosed() || !allowsLines(discardedBytes)),
                         pages -> addPages(pages, cursors));
+                hasReadPages = true;
                 return Result.READING;
             }
             addData(line, cursors.element());

@@ -223,6 +223,7 @@ public final class RuleSetActor {
             admissionQueue.onTick(requests.detectBacklog(environment.nanoClock().getAsLong()));
             recentAnswers.onTick();
             router.onTick();
+            pageReader.onTick();
             admissionBounds.onTick(environment.nanoClock().getAsLong());
             requests.onTick(environment.nanoClock().getAsLong());
             workLimiter.onTick();

@@ -53,7 +53,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything behind a gateway, for the rule set {@code default}: metadata, sentinel writer, streams and storage. Thread-safe. */
@@ -76,6 +78,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final List<Runnable> headReadActions = new ArrayList<>();
     private volatile MetadataView metadata = MetadataView.EMPTY;
     public volatile boolean areMetadataReadsHung;
+    public volatile Predicate<String> hasUnavailablePages = bucket -> false;
+
+    /** The later ranges of a call get empty pages, as if the earlier ones had used up its bytes. */
+    public volatile int maxAdvancedRangeCount = Integer.MAX_VALUE;
+
     private volatile boolean isReachable = true;
     private volatile boolean areFeedsLive = true;
     private volatile MetadataRoute route = MetadataRoute.DIRECT;
@@ -85,6 +92,7 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private int maxPageOperations = 3;
     private int storageReadCount;
     private int headReadCount;
+    private int pageCallCount;
 
     /** {@code network} delivers each message, possibly late and out of order. */
     private int stampCount;
@@ -252,6 +260,10 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         return storageReadCount;
     }
 
+    public synchronized int getPageCallCount() {
+        return pageCallCount;
+    }
+
     /** Returns the only lookup bucket whose pages were read. */
     public synchronized String findPagedLookup() {
         return pageReadsByBucket.elementSet().stream().filter(Buckets::isLookup).collect(MoreCollectors.onlyElement());
@@ -340,9 +352,19 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     public synchronized CompletableFuture<List<BucketPage>> readPages(
             ReadPoint point, List<BucketRange> ranges, int maxBytes) {
         ranges.forEach(range -> pageReadsByBucket.add(range.bucket()));
-        return readStorage(() -> ranges.stream()
-                .map(range -> getShard(point, range.bucket()).readPage(point, range, maxPageOperations, drawFault()))
-                .toList());
+        pageCallCount++;
+        return readStorage(() -> {
+            checkAvailable(ranges.stream().map(BucketRange::bucket).noneMatch(hasUnavailablePages));
+            return IntStream.range(0, ranges.size())
+                    .mapToObj(index -> {
+                        BucketRange range = ranges.get(index);
+                        return index < maxAdvancedRangeCount
+                                ? getShard(point, range.bucket()).readPage(point, range, maxPageOperations, drawFault())
+                                : new BucketPage(
+                                        range.bucket(), List.of(), range.afterOpId(), range.continuation(), true);
+                    })
+                    .toList();
+        });
     }
 
     /** Null ends the refusal. */
