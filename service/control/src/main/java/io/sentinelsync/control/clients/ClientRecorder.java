@@ -157,6 +157,7 @@ final class ClientRecorder {
         store.replaceEntries(stored, merged);
         store.replaceEntries(
                 usersWithNewDevice.stream()
+                        .filter(userKey -> store.getMaxEntryCount(userKey) > MAX_OFFLINE_ENTRIES_PER_USER)
                         .flatMap(userKey -> store.readUserEntries(userKey).stream()
                                 .filter(ClientEntry::isOffline)
                                 .sorted(Comparator.comparingLong(ClientEntry::contactAtMillis)

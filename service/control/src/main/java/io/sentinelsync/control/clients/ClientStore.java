@@ -2,6 +2,7 @@ package io.sentinelsync.control.clients;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyOptions;
 
@@ -36,6 +39,7 @@ final class ClientStore implements AutoCloseable {
 
     private static final int KEY_BYTES_PER_ENTRY = 40;
     private static final int RECOVERY_BATCH_SIZE = 10_000;
+    private static final int USER_SLOT_COUNT = 1 << 19;
 
     private final RocksStore database;
 
@@ -43,6 +47,14 @@ final class ClientStore implements AutoCloseable {
     private final NavigableMap<Long, Integer> offlineCounts = new ConcurrentSkipListMap<>();
 
     private final NavigableMap<Long, Integer> connectedCounts = new ConcurrentSkipListMap<>();
+
+    /**
+     * The numbers of entries, by a hash of their user. Every gateway asks all others about each client that has left it, so most reads
+     * are of absent keys, which these counts answer without the database. A count is never too low, also during a write.
+     */
+    private final AtomicIntegerArray entryCountsByUser = new AtomicIntegerArray(USER_SLOT_COUNT);
+
+    private final LongAdder readKeyCount = new LongAdder();
     private volatile long observedAtMillis;
     private volatile long entryBytes;
     private boolean hasUnflushedWrites;
@@ -81,9 +93,25 @@ final class ClientStore implements AutoCloseable {
                         .sum();
     }
 
+    /** Returns an upper bound on the number of the user's entries. */
+    int getMaxEntryCount(long userKey) {
+        return entryCountsByUser.get(getUserSlot(userKey));
+    }
+
+    /** Returns how many keys {@link #readEntries} has looked up in the database. */
+    @VisibleForTesting
+    long getReadKeyCount() {
+        return readKeyCount.sum();
+    }
+
     /** Returns the entries that exist, as they were written. */
     List<ClientEntry> readEntries(List<ClientKey> keys) {
-        return database.getAll(ENTRIES, keys.stream().map(ClientKey::toArray).toList()).stream()
+        List<byte[]> candidates = keys.stream()
+                .filter(key -> getMaxEntryCount(key.userKey()) > 0)
+                .map(ClientKey::toArray)
+                .toList();
+        readKeyCount.add(candidates.size());
+        return database.getAll(ENTRIES, candidates).stream()
                 .filter(Objects::nonNull)
                 .map(value -> ENTRY_CODEC.decode(Bytes.wrap(value)))
                 .toList();
@@ -118,6 +146,7 @@ final class ClientStore implements AutoCloseable {
 
     /** Atomically deletes {@code removed}, which are stored entries, and then adds {@code added}, whose keys must be free. */
     void replaceEntries(List<ClientEntry> removed, List<ClientEntry> added) {
+        countUsers(added, 1);
         try (RocksBatch batch = database.createBatch()) {
             for (ClientEntry entry : removed) {
                 batch.delete(ENTRIES, entry.key().toArray());
@@ -138,6 +167,7 @@ final class ClientStore implements AutoCloseable {
             }
             batch.commit();
         }
+        countUsers(removed, -1);
         hasUnflushedWrites |= !removed.isEmpty() || !added.isEmpty();
     }
 
@@ -171,6 +201,7 @@ final class ClientStore implements AutoCloseable {
         List<ClientEntry> entries = readEntriesAfter(null, RECOVERY_BATCH_SIZE);
         while (!entries.isEmpty()) {
             entries.forEach(entry -> countEntry(entry, 1));
+            countUsers(entries, 1);
             List<ClientEntry> connected =
                     entries.stream().filter(entry -> !entry.isOffline()).toList();
             replaceEntries(
@@ -190,6 +221,16 @@ final class ClientStore implements AutoCloseable {
             }
         }
         return entries;
+    }
+
+    private void countUsers(List<ClientEntry> entries, int sign) {
+        entries.forEach(
+                entry -> entryCountsByUser.addAndGet(getUserSlot(entry.key().userKey()), sign));
+    }
+
+    /** A user key is a hash. */
+    private static int getUserSlot(long userKey) {
+        return (int) userKey & (USER_SLOT_COUNT - 1);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.

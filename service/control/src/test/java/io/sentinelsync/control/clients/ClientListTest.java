@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -206,6 +207,22 @@ class ClientListTest {
 
         assertThat(gateways).extracting(Gateway::countEntries).containsExactly(1, 4999, 0);
         assertThat(listClients(1, 10)).extracting(ListedClient::userId).containsExactly("user0");
+    }
+
+    @Test
+    void answersForAbsentAndDeletedClientsWithoutDatabase() {
+        IntFunction<ClientObservation[]> createClients = hours -> IntStream.range(0, 1000)
+                .mapToObj(index -> createOffline("user" + index, getHoursAgo(hours)))
+                .toArray(ClientObservation[]::new);
+        gateways.get(0).recordClients(nowMillis, createClients.apply(5));
+        gateways.get(1).recordClients(nowMillis, createClients.apply(4));
+
+        gateways.forEach(gateway -> gateway.pruneEntries(Long.MAX_VALUE));
+
+        assertThat(gateways).extracting(Gateway::countEntries).containsExactly(0, 1000, 0);
+        assertThat(gateways)
+                .extracting(gateway -> gateway.store.getReadKeyCount())
+                .containsExactly(0L, 1000L, 0L);
     }
 
     @Test
