@@ -3,6 +3,10 @@ package io.sentinelsync.gateway.sync;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.core.Backoff;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Futures;
@@ -17,9 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -92,6 +94,10 @@ final class AdmissionQueue {
         PriorityClass priorityClass;
         long startedAtNanos;
 
+        /** The route under which the entry is queued; null unless it waits. */
+        @Nullable
+        Route queuedRoute;
+
         Entry(
                 Session session,
                 Supplier<CompletableFuture<?>> admission,
@@ -106,9 +112,14 @@ final class AdmissionQueue {
         }
     }
 
+    private static final Comparator<Entry> ENTRY_ORDER = Comparator.comparingLong(entry -> entry.sequence);
+
     /** The urgent sessions, or the others. */
     private static final class PriorityClass {
-        final NavigableSet<Entry> waitingEntries = new TreeSet<>(Comparator.comparingLong(entry -> entry.sequence));
+        /** By route, so that a tick spends no time on the sessions that an outage blocks. */
+        final SetMultimap<Route, Entry> waitingEntries =
+                MultimapBuilder.hashKeys().treeSetValues(ENTRY_ORDER).build();
+
         final Set<Entry> slotHolders = new LinkedHashSet<>();
         final int maxUnbatchedCount;
         int arrivalCount;
@@ -134,6 +145,9 @@ final class AdmissionQueue {
     /** Of {@link #otherClass} only, because an urgent session must not wait for the end of a pause. */
     private final SlotAccount account = new SlotAccount();
 
+    /** The routing from which the waiting entries have their routes. */
+    private RuleSetRecord queuedRouting;
+
     private long entryCount;
     private long backlogTickCount;
     private boolean hasWaitingEntries;
@@ -143,6 +157,7 @@ final class AdmissionQueue {
         this.nanoClock = environment.nanoClock();
         this.actorExecutor = actorExecutor;
         this.router = router;
+        this.queuedRouting = router.getRouting();
     }
 
     /** Calls {@code admission} when {@code session} may start, and again after a failure that time can cure. Any other fails the session. */
@@ -156,7 +171,7 @@ final class AdmissionQueue {
     /** Makes {@code session} urgent, unless it has started. */
     void expediteSession(Session session) {
         Entry entry = entries.get(session);
-        if (entry != null && otherClass.waitingEntries.remove(entry)) {
+        if (entry != null && entry.priorityClass == otherClass && removeWaitingEntry(entry)) {
             entry.priorityClass = urgentClass;
             enqueueEntry(entry);
         }
@@ -165,7 +180,7 @@ final class AdmissionQueue {
     void removeSession(Session session) {
         Entry entry = entries.remove(session);
         if (entry != null) {
-            entry.priorityClass.waitingEntries.remove(entry);
+            removeWaitingEntry(entry);
             entry.priorityClass.slotHolders.remove(entry);
             updateDemand();
         }
@@ -200,12 +215,49 @@ final class AdmissionQueue {
 
     private void enqueueEntry(Entry entry) {
         PriorityClass priorityClass = entry.priorityClass;
-        priorityClass.waitingEntries.add(entry);
+        addWaitingEntry(entry);
         if (++priorityClass.arrivalCount <= priorityClass.maxUnbatchedCount
                 && priorityClass.waitingEntries.size() == 1) {
             startSessions(priorityClass, nanoClock.getAsLong());
         }
         updateDemand();
+    }
+
+    private void addWaitingEntry(Entry entry) {
+        entry.queuedRoute = getRoute(entry);
+        entry.priorityClass.waitingEntries.put(entry.queuedRoute, entry);
+    }
+
+    private boolean removeWaitingEntry(Entry entry) {
+        Route route = entry.queuedRoute;
+        entry.queuedRoute = null;
+        return route != null && entry.priorityClass.waitingEntries.remove(route, entry);
+    }
+
+    private void updateQueuedRoutes() {
+        if (!queuedRouting.equals(router.getRouting())) {
+            queuedRouting = router.getRouting();
+            for (Entry entry : entries.values()) {
+                if (removeWaitingEntry(entry)) {
+                    addWaitingEntry(entry);
+                }
+            }
+        }
+    }
+
+    /** Returns the entries that may start, oldest first. A route with an outage has at most its probe among them. */
+    private Iterable<Entry> selectStartableEntries(PriorityClass priorityClass, long nowNanos) {
+        List<Iterable<Entry>> queues = new ArrayList<>();
+        priorityClass.waitingEntries.asMap().forEach((route, queue) -> {
+            Iterable<Entry> openEntries = Iterables.filter(queue, entry -> !entry.session.isClosed());
+            Outage outage = outages.get(route);
+            if (outage == null) {
+                queues.add(openEntries);
+            } else if (!outage.isProbing && nowNanos - outage.probeAtNanos >= 0) {
+                queues.add(Iterables.limit(openEntries, 1));
+            }
+        });
+        return Iterables.mergeSorted(queues, ENTRY_ORDER);
     }
 
     private void updateDemand() {
@@ -236,12 +288,9 @@ final class AdmissionQueue {
                 (priorityClass == otherClass ? account.getLimit(share) : share) - priorityClass.slotHolders.size();
         long maxCount = Math.min(priorityClass.backlogAllowance, MAX_CONNECTS_PER_TICK);
         List<Runnable> starts = new ArrayList<>();
-        for (Entry entry : priorityClass.waitingEntries) {
+        updateQueuedRoutes();
+        for (Entry entry : selectStartableEntries(priorityClass, nowNanos)) {
             Outage outage = findOutage(entry);
-            if (entry.session.isClosed()
-                    || (outage != null && (outage.isProbing || nowNanos - outage.probeAtNanos < 0))) {
-                continue;
-            }
             if (starts.size() >= maxCount) {
                 break;
             }
@@ -260,7 +309,7 @@ final class AdmissionQueue {
 
     /** {@code probedOutage} is null unless the session is a probe. */
     private void startSession(Entry entry, @Nullable Outage probedOutage, long nowNanos) {
-        entry.priorityClass.waitingEntries.remove(entry);
+        removeWaitingEntry(entry);
         entry.priorityClass.slotHolders.add(entry);
         entry.startedAtNanos = nowNanos;
         Route route = getRoute(entry);
@@ -289,7 +338,7 @@ final class AdmissionQueue {
         outages.computeIfAbsent(route, unused -> new Outage(failure, nanoClock.getAsLong())).failure = failure;
         if (entry.equals(entries.get(entry.session))) {
             entry.priorityClass.slotHolders.remove(entry);
-            entry.priorityClass.waitingEntries.add(entry);
+            addWaitingEntry(entry);
             updateDemand();
         }
     }
@@ -303,7 +352,7 @@ final class AdmissionQueue {
                 .takeWhile(entry -> nowNanos - entry.queuedAtNanos >= MIN_WAIT_NANOS)
                 .filter(entry -> nowNanos - entry.queuedAtNanos
                         >= MIN_WAIT_NANOS + Math.floorMod(entry.session.getUserKey(), MAX_JITTER_NANOS))
-                .filter(entry -> entry.priorityClass.waitingEntries.contains(entry)
+                .filter(entry -> entry.queuedRoute != null
                         || findOutage(entry) != null
                         || nowNanos - entry.queuedAtNanos >= MAX_START_NANOS)
                 .toList();

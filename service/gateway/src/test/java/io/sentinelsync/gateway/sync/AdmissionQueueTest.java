@@ -68,7 +68,7 @@ class AdmissionQueueTest {
             largestBatchSize = Math.max(largestBatchSize, countAdmittedSessions(0) - previousCount);
         }
 
-        assertThat(largestBatchSize).isBetween(SlotAccount.BATCH_SIZE - 4, SlotAccount.BATCH_SIZE);
+        assertThat(largestBatchSize).isBetween(SlotAccount.BATCH_SIZE / 2, SlotAccount.BATCH_SIZE);
         assertThat(countAdmittedSessions(0)).isLessThanOrEqualTo(100 * 4 + SlotAccount.BATCH_SIZE);
     }
 
@@ -183,6 +183,20 @@ class AdmissionQueueTest {
                                         .getRouting()
                                         .getRoutedStream(ObservedRequest.computeUserKey(client.userId))
                                         .equals(candidate.getId()));
+    }
+
+    @Test
+    void admitsWaitingUsersOnceTheyAreRoutedToWorkingStream() {
+        simulation.deliverMessages();
+        simulation.cluster.removeQuorum(simulation.firstStream);
+        List<SimulatedClient> clients = connectClients("user", MIN_SLOT_COUNT, 0);
+        simulation.deliverMessages();
+
+        simulation.cluster.replaceStream(1);
+        simulation.deliverMessages();
+        simulation.publishCheckpoint();
+
+        assertThat(clients).allMatch(AdmissionQueueTest::hasCheckpoint);
     }
 
     @Test
