@@ -11,6 +11,12 @@ import java.util.function.Predicate;
 
 /** One bucket in a database view, limited to the operations up to {@code throughOpId}. */
 record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long throughOpId) {
+    /**
+     * A bucket up to this size usually has one segment, which ends at its last sealed operation. A point read finds it through the Bloom
+     * filters, whereas a seek loads a block of every sorted run.
+     */
+    private static final int MAX_POINT_READ_ENTRY_COUNT = 64;
+
     BucketView {
         if (throughOpId < head.compactedOpId) {
             throw new ServiceException(
@@ -53,16 +59,28 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
 
     /** Passes the entries above {@code afterOpId} to {@code visitor} in ID order, until it returns false. */
     void visitEntries(long afterOpId, Predicate<IndexEntry> visitor) {
-        if (afterOpId < head.sealed.opId()) {
-            try (RocksCursor cursor = keys.openChunkCursor(reader, Families.SEGMENTS, afterOpId)) {
-                for (; cursor.isValid(); cursor.next()) {
-                    if (!visitEntryList(IndexEntry.decodeSegment(cursor.getValue()), afterOpId, visitor)) {
-                        return;
-                    }
+        if (afterOpId >= head.sealed.opId() || visitSegments(afterOpId, visitor)) {
+            visitEntryList(head.tail, afterOpId, visitor);
+        }
+    }
+
+    /** Returns whether the visit must continue with the tail. */
+    private boolean visitSegments(long afterOpId, Predicate<IndexEntry> visitor) {
+        if (head.stored.count() <= MAX_POINT_READ_ENTRY_COUNT) {
+            byte[] value = reader.get(Families.SEGMENTS, keys.getChunkKey(head.sealed.opId()));
+            List<IndexEntry> lastSegment = value == null ? List.of() : IndexEntry.decodeSegment(value);
+            if (lastSegment.size() == head.stored.count()) {
+                return visitEntryList(lastSegment, afterOpId, visitor);
+            }
+        }
+        try (RocksCursor cursor = keys.openChunkCursor(reader, Families.SEGMENTS, afterOpId)) {
+            for (; cursor.isValid(); cursor.next()) {
+                if (!visitEntryList(IndexEntry.decodeSegment(cursor.getValue()), afterOpId, visitor)) {
+                    return false;
                 }
             }
         }
-        visitEntryList(head.tail, afterOpId, visitor);
+        return true;
     }
 
     private boolean visitEntryList(List<IndexEntry> entries, long afterOpId, Predicate<IndexEntry> visitor) {

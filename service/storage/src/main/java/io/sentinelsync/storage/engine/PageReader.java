@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
  * client chooses its position, and may have been granted the bucket after such a row was replaced or removed (I11).
  */
 final class PageReader {
+    /** The rows up to which point reads cost less than one seek. Most lookups have one row. */
+    private static final int MAX_POINT_READ_COUNT = 4;
+
     private final BucketView view;
     private final BucketHead head;
     private final EngineLimits limits;
@@ -210,7 +213,7 @@ final class PageReader {
         long bytes = 0;
         for (int index = 0; index < entries.size(); index++) {
             IndexEntry entry = entries.get(index);
-            Operation operation = payloads.readOperation(view.keys(), entry);
+            Operation operation = payloads.readOperation(view.keys(), entry, entries.size() > MAX_POINT_READ_COUNT);
             operations.add(operation);
             bytes += IndexEntry.ENCODED_BYTES + operation.rowKey().length() + operation.getPlainDataLength();
             if (bytes >= maxBytes && index < entries.size() - 1) {

@@ -45,6 +45,14 @@ final class PayloadReader implements AutoCloseable {
 
     /** Is fastest for a bucket's entries in ID order. */
     Operation readOperation(BucketKeys keys, IndexEntry entry) {
+        return readOperation(keys, entry, true);
+    }
+
+    /**
+     * @param usesCursor whether enough of the bucket's entries follow to repay a seek, which loads a block of every sorted run. A point read
+     *     loads only that of the row
+     */
+    Operation readOperation(BucketKeys keys, IndexEntry entry, boolean usesCursor) {
         if (entry.isRemove()) {
             return new Operation(
                     keys.getBucket(),
@@ -54,7 +62,8 @@ final class PayloadReader implements AutoCloseable {
                     entry.removedRowKey(),
                     Bytes.EMPTY);
         }
-        PackedPayload payload = isPacked(keys, entry) ? findPacked(entry.opId()) : findUnpacked(keys, entry.opId());
+        PackedPayload payload =
+                isPacked(keys, entry) ? findPacked(entry.opId()) : findUnpacked(keys, entry.opId(), usesCursor);
         if (payload == null) {
             throw new ServiceException(
                     RocksError.DATABASE_CORRUPTED,
@@ -84,8 +93,18 @@ final class PayloadReader implements AutoCloseable {
         cursors.values().forEach(RocksCursor::close);
     }
 
-    private @Nullable PackedPayload findUnpacked(BucketKeys keys, long opId) {
+    private @Nullable PackedPayload findUnpacked(BucketKeys keys, long opId, boolean usesCursor) {
         byte[] key = keys.getPayloadKey(opId);
+        byte[] value = usesCursor ? readWithCursor(key) : reader.get(Families.PAYLOADS, key);
+        if (value == null) {
+            return null;
+        }
+        Bytes sharedId = SharedRows.findReferencedId(value);
+        var fields = new BinaryReader(Bytes.wrap(sharedId == null ? value : readSharedRow(sharedId)));
+        return new PackedPayload(opId, keys.getPartition(), fields.readBytes(), fields.readRemaining());
+    }
+
+    private byte @Nullable [] readWithCursor(byte[] key) {
         RocksCursor cursor = cursors.get(Families.PAYLOADS.name());
         if (cursor != null && cursor.isValid() && Arrays.mismatch(cursor.getKey(), key) >= key.length - Long.BYTES) {
             cursor.next();
@@ -96,10 +115,7 @@ final class PayloadReader implements AutoCloseable {
                 return null;
             }
         }
-        byte[] value = cursor.getValue();
-        Bytes sharedId = SharedRows.findReferencedId(value);
-        var fields = new BinaryReader(Bytes.wrap(sharedId == null ? value : readSharedRow(sharedId)));
-        return new PackedPayload(opId, keys.getPartition(), fields.readBytes(), fields.readRemaining());
+        return cursor.getValue();
     }
 
     private @Nullable PackedPayload findPacked(long opId) {

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rocksdb.RocksBatch;
 import io.sentinelsync.rocksdb.RocksCursor;
 import io.sentinelsync.rocksdb.RocksFamily;
+import io.sentinelsync.rocksdb.RocksReader;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.storage.BucketPage;
@@ -89,6 +91,28 @@ class BucketStoreTest {
         store.reclaimDiskSpace();
         assertThat(store.getDiskBytes() - store.getResumeDataBytes()).isLessThan(20_000);
         assertThat(store.getResumeDataBytes()).isLessThan(6 * 100_000);
+    }
+
+    @Test
+    void readsSweptBucketOfOneRowWithoutCursor() {
+        long checkpointId = publishRows(1);
+        compactStore(checkpointId, 0);
+        RocksStore database = store.getDatabase();
+        assertThat(countKeys(database, Families.SEGMENTS)).isOne();
+        List<String> calls = new ArrayList<>();
+        RocksReader reader = Reflection.newProxy(RocksReader.class, (proxy, method, arguments) -> {
+            calls.add(method.getName() + " " + ((RocksFamily) arguments[0]).name());
+            return method.invoke(database, arguments);
+        });
+
+        try (var payloads = new PayloadReader(reader, store.getPartitions())) {
+            var view = BucketView.open(reader, new BucketKeys(BUCKET), checkpointId);
+            BucketPage page = new PageReader(view, EngineLimits.DEFAULT, bounds, new SupersededWindowCache())
+                    .readPage(new BucketRange(BUCKET, 0), 1000, payloads);
+            assertThat(page.operations()).extracting(Operation::kind).containsExactly(Operation.Kind.PUT);
+        }
+
+        assertThat(calls).containsExactly("get heads", "get segments", "get payloads");
     }
 
     @Test
