@@ -62,6 +62,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     boolean ignoresMetadata;
     boolean hasFailed;
     long maxPollReplyBytes;
+    long sentEventCount;
     boolean refusesReads;
     boolean refusesCopies;
     boolean refusesHeartbeats;
@@ -256,6 +257,7 @@ final class ModelSpool implements SpoolMethods.Registry, AsyncSource {
     }
 
     private ReadReply introduceDefect(ReadRequest request, ReadReply reply) {
+        sentEventCount += reply.events().size();
         List<ChangeEvent> events = new ArrayList<>(reply.events());
         ReadOutcome outcome = reply.outcome();
         if (simulation.defect == Defect.SPOOL_OMITS_EVENT && simulation.loop.drawChance(0.05)) {

@@ -25,6 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SharedReadTest extends ScenarioTestBase {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(5);
 
+    private static final int LONG_RUN_EVENT_COUNT = 30_000;
+
     private int writeCount;
 
     SharedReadTest(long seed) {
@@ -93,6 +95,48 @@ class SharedReadTest extends ScenarioTestBase {
         writeFor(Duration.ofSeconds(2));
 
         assertAnswersWithin(Duration.ofMillis(100));
+    }
+
+    @Test
+    void repeatsNoLongRunWithoutBumpForReaderThatIsSlightlyAhead() {
+        ModelSpool polled = writeLongRunWithoutBump();
+        polled.setLag(Duration.ofMillis(150));
+
+        source.repeatLastBump();
+        loop.runFor(Duration.ofMillis(600));
+
+        assertThat(polled.sentEventCount).isGreaterThan(LONG_RUN_EVENT_COUNT);
+        assertThat(simulation.spools.stream()
+                        .mapToLong(spool -> spool.sentEventCount)
+                        .sum())
+                .isLessThan(LONG_RUN_EVENT_COUNT + 100);
+    }
+
+    @Test
+    void repeatsLongRunWithoutBumpToLeaveReaderThatStaysBehind() {
+        ModelSpool polled = writeLongRunWithoutBump();
+        polled.setLag(Duration.ofSeconds(60));
+
+        source.repeatLastBump();
+        loop.runFor(Duration.ofSeconds(1));
+
+        assertThat(simulation.spools).anyMatch(spool -> spool != polled && spool.sentEventCount > 0);
+        simulation.dropsStamps = false;
+        assertConvergesWithoutResnapshot();
+    }
+
+    /** Returns the reader from which the stream has then received all of those events. */
+    private ModelSpool writeLongRunWithoutBump() {
+        simulation.dropsStamps = true;
+        loop.runFor(Duration.ofMillis(100));
+        ModelSpool polled = findPolledSpool();
+        simulation.spools.forEach(spool -> spool.sentEventCount = 0);
+        for (int index = 0; index < LONG_RUN_EVENT_COUNT; index++) {
+            source.putDocument(ORDERS, index % DOCUMENT_COUNT, FIRST_OWNER, false);
+        }
+        simulation.runUntil(() -> polled.sentEventCount >= LONG_RUN_EVENT_COUNT);
+        loop.runFor(Duration.ofMillis(100));
+        return polled;
     }
 
     @Test

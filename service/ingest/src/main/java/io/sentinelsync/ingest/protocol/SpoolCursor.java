@@ -1,8 +1,10 @@
 package io.sentinelsync.ingest.protocol;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
@@ -18,6 +20,7 @@ import io.sentinelsync.ingest.spool.EventCodec;
 import io.sentinelsync.ingest.spool.SpoolError;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.ChangeEvent;
+import io.sentinelsync.source.ChangeEvent.SentinelChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -46,6 +49,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpoolCursor implements AsyncCursor {
     private static final long BACKLOG_CHANGEOVER_NANOS = MILLISECONDS.toNanos(500);
+
+    /** The estimated time for which a changeover delays the stream, for each event since its last sentinel event. */
+    private static final long REPEAT_NANOS_PER_EVENT = 10_000;
+
+    /** Exceeds the events between two bumps while clients request checkpoints, so that a changeover then never waits. */
+    private static final long MAX_FREELY_REPEATED_EVENT_COUNT = 10_000;
+
     static final int WINDOW_SIZE = 4;
     private static final int MAX_KNOWN_CURSORS = 16;
 
@@ -56,6 +66,9 @@ final class SpoolCursor implements AsyncCursor {
 
         @Nullable
         SegmentOffset offset;
+
+        /** The spool's events of all streams that the replies have passed since the last reply with a sentinel event. */
+        long scannedEventCount;
 
         /** The reads in flight, oldest first. Their replies can arrive in any order. */
         final Deque<PendingRead> reads = new ArrayDeque<>();
@@ -75,6 +88,7 @@ final class SpoolCursor implements AsyncCursor {
         void restartAt(SentinelId sentinel) {
             position = SpoolPosition.createAt(sentinel);
             offset = null;
+            scannedEventCount = 0;
         }
     }
 
@@ -141,6 +155,10 @@ final class SpoolCursor implements AsyncCursor {
 
     @GuardedBy("this")
     private boolean hasBacklog;
+
+    /** Since when the cursor has waited for its spool although another one has the next sentinel event, or null. */
+    @GuardedBy("this")
+    private @Nullable Long lateSinceNanos;
 
     @GuardedBy("this")
     private OversizedRead oversizedRead = OversizedRead.NONE;
@@ -369,6 +387,10 @@ final class SpoolCursor implements AsyncCursor {
         if (reply.outcome() == ReadOutcome.CONTINUED && !Objects.equals(session.offset, reply.nextOffset())) {
             activeAtNanos = environment.getNanos();
         }
+        SegmentOffset previous = session.offset;
+        session.scannedEventCount = previous == null || Iterables.any(reply.events(), SentinelChange.class::isInstance)
+                ? 0
+                : session.scannedEventCount + requireNonNull(reply.nextOffset()).eventIndex() - previous.eventIndex();
         session.offset = reply.nextOffset();
         session.failure = null;
         List<ChangeEvent> events = reply.events();
@@ -399,6 +421,7 @@ final class SpoolCursor implements AsyncCursor {
         }
         if (position.sentinel().counter() > initialCounter) {
             sessions.values().forEach(other -> other.failure = null);
+            lateSinceNanos = null;
         }
     }
 
@@ -439,15 +462,25 @@ final class SpoolCursor implements AsyncCursor {
         return new HeadRequest(streamId, counter, counter);
     }
 
-    /** Returns whether the cursor waits for its spool to deliver {@code counter}. */
+    /** Records that another spool has {@code counter}, and returns whether the cursor should stop waiting for its own to deliver that. */
     synchronized boolean isLate(long counter) {
-        return position.sentinel().counter() < counter && canChangeOver();
+        if (position.sentinel().counter() >= counter) {
+            return false;
+        }
+        if (!isWaitingForSpool()) {
+            lateSinceNanos = null;
+            return false;
+        }
+        if (lateSinceNanos == null) {
+            lateSinceNanos = environment.getNanos();
+        }
+        return isRepetitionJustified();
     }
 
     /** Continues on {@code node}, unless its events have differed from those that were delivered. */
     synchronized void changeOver(NodeId node) {
         Session session = getSession(node);
-        if (canChangeOver() && session.failure != Failure.MISMATCH) {
+        if (isWaitingForSpool() && isRepetitionJustified() && session.failure != Failure.MISMATCH) {
             preferred = session;
             advanceState(false);
         }
@@ -458,11 +491,23 @@ final class SpoolCursor implements AsyncCursor {
      * event, which would then arrive after its reservation has ended.
      */
     @GuardedBy("this")
-    private boolean canChangeOver() {
+    private boolean isWaitingForSpool() {
         return !isClosed
                 && !preferred.reads.isEmpty()
                 && oversizedRead == OversizedRead.NONE
                 && (!hasBacklog || getSilenceNanos() >= BACKLOG_CHANGEOVER_NANOS);
+    }
+
+    /**
+     * Another spool must repeat all events since the last sentinel event, which are millions after an outage of the service. The cursor first waits
+     * for as long as that would take, so it loses at most twice the time of the better choice.
+     */
+    @GuardedBy("this")
+    private boolean isRepetitionJustified() {
+        long eventCount = preferred.scannedEventCount;
+        return eventCount <= MAX_FREELY_REPEATED_EVENT_COUNT
+                || (lateSinceNanos != null
+                        && environment.getNanos() - lateSinceNanos >= eventCount * REPEAT_NANOS_PER_EVENT);
     }
 
     private synchronized Session getSession(NodeId node) {
