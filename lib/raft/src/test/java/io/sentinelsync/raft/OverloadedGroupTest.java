@@ -98,10 +98,13 @@ class OverloadedGroupTest {
 
     private void assertThatLeaderOutlastsSilence(TestGroup group) {
         group.awaitConvergence();
-        var leader = getMember(group, group.awaitLeader()).getDivision().getInfo();
+        RatisMember member = getMember(group, group.awaitLeader());
+        var leaderId = member.getHost().self().id();
+        var leader = member.getDivision().getInfo();
         long term = leader.getCurrentTerm();
 
-        network.setConditions(new Conditions(0, 0, Conditions.NO_LINK, (from, to) -> true));
+        network.setConditions(
+                new Conditions(0, 0, Conditions.NO_LINK, (from, to) -> from.equals(leaderId) || to.equals(leaderId)));
         await().pollDelay(SILENCE).atMost(TestGroup.TIMEOUT).until(() -> true);
         network.setConditions(Conditions.HEALTHY);
         group.awaitConvergence();
