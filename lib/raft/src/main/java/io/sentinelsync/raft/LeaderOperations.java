@@ -8,6 +8,7 @@ import io.sentinelsync.core.CoalescedRead;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
+import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,6 +66,8 @@ final class LeaderOperations {
     private final AtomicBoolean transferring = new AtomicBoolean();
     private final CoalescedRead<Long> noOps = new CoalescedRead<>(this::appendNoOp);
     private final CoalescedRead<Boolean> heartbeatRounds = new CoalescedRead<>(this::confirmTerm);
+    private final LeadershipProofs proofs =
+            new LeadershipProofs(this::commitNoOp, this::scheduleTask, System::nanoTime);
 
     /** Serial, because a deposed leader fails all its pending entries at once, which must not take a thread each. */
     private final InlineSerialExecutor failureExecutor;
@@ -76,6 +79,10 @@ final class LeaderOperations {
     }
 
     CompletableFuture<Bytes> appendEntry(Bytes entry) {
+        return proofs.appendData(() -> submitEntry(entry));
+    }
+
+    private CompletableFuture<Bytes> submitEntry(Bytes entry) {
         if (!member.getAdapter().isLeading()) {
             // A member that is changing its term holds the lock below while it waits for the disk.
             return failedFuture(createNotLeaderError(null));
@@ -136,7 +143,7 @@ final class LeaderOperations {
         if (!isAtNoOpLimit
                 && member.getAppenders().stream()
                         .noneMatch(appender -> appender.getHealth().isDiskFull())) {
-            return commitNoOp().thenAccept(appliedIndex -> {});
+            return proofs.proveLeadership();
         }
         if (!member.getAdapter().isLeading()) {
             // The full follower can refuse the term's first entry indefinitely.
@@ -327,6 +334,10 @@ final class LeaderOperations {
                 .map(voters -> HeartbeatRound.confirmMajority(member, RatisPeers.toMembers(voters), appender -> true))
                 .reduce((first, second) -> first.thenCombine(second, Boolean::logicalAnd))
                 .orElseGet(() -> completedFuture(false));
+    }
+
+    private void scheduleTask(Runnable task, long delayNanos) {
+        PeriodicTasks.scheduleOnce(member.getHost().rpc().getControlLoop(), task, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     private CompletableFuture<Long> appendNoOp() {

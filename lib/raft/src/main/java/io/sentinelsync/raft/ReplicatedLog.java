@@ -31,7 +31,7 @@ public interface ReplicatedLog extends AutoCloseable {
      * a follower refuses entries for lack of disk space, it needs only a majority's answers to a heartbeat, so unlike {@link
      * #commitNoOp} it proves nothing about the followers' logs. Leader only, but in that state an elected member that is not
      * ready qualifies if it has applied every entry of its log. A ready leader also uses heartbeats while its log ends with many
-     * no-op entries, which cannot be purged.
+     * no-op entries, which cannot be purged. Frequent calls on a busy log share its next entry, for which they wait up to 40 ms.
      */
     CompletableFuture<Void> confirmLeadership();
 
