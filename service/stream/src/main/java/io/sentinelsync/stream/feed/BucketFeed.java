@@ -7,7 +7,7 @@ public interface BucketFeed extends AutoCloseable {
     /** Subscribes to buckets that are not subscribed. Each is acknowledged once, unless it is removed first. */
     void addBuckets(Collection<String> buckets);
 
-    /** Unsubscribes. Operations that are in transit can still arrive, before the acknowledgement of a later addition. */
+    /** Unsubscribes with the feed's next update. Operations can still arrive, before the acknowledgement of a later addition. */
     void removeBuckets(Collection<String> buckets);
 
     /** Exempts entries with a request of {@code userKey} from pacing. Calls are counted. */

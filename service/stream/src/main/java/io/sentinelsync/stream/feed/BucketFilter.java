@@ -51,8 +51,8 @@ final class BucketFilter {
         for (String bucket : removed) {
             if (buckets.remove(bucket)) {
                 unacknowledged.remove(bucket);
+                // Sent with the next update, at the latest with the next renewal of the lease.
                 changedBuckets.add(bucket);
-                onChange.run();
             }
         }
     }

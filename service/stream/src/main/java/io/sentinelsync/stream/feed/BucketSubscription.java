@@ -35,6 +35,12 @@ final class BucketSubscription {
     /** A little below the leader's default interval between checkpoints, so that those pass at once. */
     private static final long PACING_NANOS = Duration.ofMillis(45).toNanos();
 
+    /**
+     * Applies while the gateway has no bucket of the stream, as before a cutover. Its messages then have only the requests of
+     * other gateways' users, and replace heartbeats. The clients of another shard can wait for a checkpoint record.
+     */
+    private static final long IDLE_PACING_NANOS = FeedProtocol.HEARTBEAT_INTERVAL.toNanos();
+
     private static final int MAX_PENDING_BYTES = 64 << 10;
 
     private final long subscriptionId;
@@ -54,7 +60,7 @@ final class BucketSubscription {
     private int pendingBytes;
     private boolean hasPendingEntry;
     private long lastEntryNanos;
-    private long pacedUntilNanos;
+    private long sentEntryNanos;
     private StreamHead cursor;
     private long filterVersion;
     private long sequence;
@@ -81,7 +87,7 @@ final class BucketSubscription {
         this.prioritizesAllRequests = request.filter().shardId().getIndex() > 0;
         this.roleAtPosition = roleAtPosition;
         this.sender = sender;
-        this.pacedUntilNanos = nowNanos;
+        this.sentEntryNanos = nowNanos - IDLE_PACING_NANOS;
     }
 
     long getSubscriptionId() {
@@ -122,6 +128,9 @@ final class BucketSubscription {
             filterVersion++;
             update.removed().forEach(buckets::remove);
             buckets.addAll(update.added());
+        }
+        // The gateway awaits the acknowledgement only of added buckets.
+        if (!update.added().isEmpty()) {
             unpublishedOpId = cursor.lastOpId();
             flushEntries();
         } else if (hasPrioritizedRequest(pendingRequests)) {
@@ -218,12 +227,13 @@ final class BucketSubscription {
     }
 
     private boolean isPaced(long nowNanos) {
-        return nowNanos - pacedUntilNanos < 0;
+        boolean isIdle = buckets.isEmpty() && pendingCheckpoints.isEmpty();
+        return nowNanos - sentEntryNanos < (isIdle ? IDLE_PACING_NANOS : PACING_NANOS);
     }
 
     private void sendMessage(boolean isGap) {
         if (hasPendingEntry) {
-            pacedUntilNanos = lastEntryNanos + PACING_NANOS;
+            sentEntryNanos = lastEntryNanos;
         }
         var entry = new FeedEntry(cursor, pendingOperations, pendingRequests, pendingCheckpoints);
         pendingCheckpoints = new ArrayList<>(0);

@@ -7,6 +7,7 @@ import io.sentinelsync.core.Address;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.MemoryBudget;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.stream.CheckpointRecord;
 import io.sentinelsync.stream.FeedEntry;
 import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.ObservedRequest;
@@ -78,6 +79,44 @@ class BucketSubscriptionTest {
     }
 
     @Test
+    void acknowledgesOnlyUpdatesThatAddBuckets() {
+        changeBuckets(2, List.of(), List.of("x"));
+        assertThat(messages).isEmpty();
+
+        changeBuckets(3, List.of("y"), List.of());
+        sendEntries(1, 1);
+
+        assertThat(messages).containsExactly("[] []", "[] [1]");
+    }
+
+    @Test
+    void sendsOtherUsersRequestsAtHeartbeatIntervalWithoutBuckets() {
+        changeBuckets(2, List.of(), List.of("x"));
+        messages.clear();
+        sendEntries(1, 2);
+        releaseEntriesAt(99);
+        assertThat(messages).containsExactly("[] [1]");
+
+        releaseEntriesAt(100);
+        sendEntries(3, 3);
+
+        assertThat(messages).containsExactly("[] [1]", "[] [2]", "[] [3]");
+    }
+
+    @Test
+    void sendsCheckpointRecordsAtNormalIntervalWithoutBuckets() {
+        changeBuckets(2, List.of(), List.of("x"));
+        sendEntries(1, 1);
+        messages.clear();
+        nowMillis = 45;
+
+        sendEntry(new FeedEntry(
+                createHead(2, StreamState.STREAMING), List.of(), List.of(), List.of(new CheckpointRecord(2, 1, 0))));
+
+        assertThat(messages).hasSize(1);
+    }
+
+    @Test
     void neverMergesAcrossStateChange() {
         sendEntries(1, 2);
         sendEntry(new FeedEntry(createHead(3, StreamState.RESNAPSHOTTING), List.of(), List.of()));
@@ -119,6 +158,10 @@ class BucketSubscriptionTest {
 
     private void sendEntry(FeedEntry entry) {
         subscription.sendEntry(entry, entry.operations(), MILLISECONDS.toNanos(nowMillis));
+    }
+
+    private void changeBuckets(long filterVersion, List<String> added, List<String> removed) {
+        subscription.applyUpdate(new Update(new ShardId(1), 1, filterVersion, 0, added, removed, List.of(), List.of()));
     }
 
     private void releaseEntriesAt(long millis) {
