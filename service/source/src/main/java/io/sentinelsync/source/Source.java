@@ -64,6 +64,9 @@ public interface Source extends SentinelStore, AutoCloseable {
     /** Returns 1 to {@code maxRangeCount} ascending, adjacent ranges of similar size that cover every possible key. */
     List<KeyRange> splitKeyRanges(String collection, int maxRangeCount);
 
+    /** Returns up to {@link KeySample#MAX_KEY_COUNT} keys, fewer of a small collection. They need not exist. */
+    KeySample sampleKeys(String collection);
+
     /**
      * Returns the highest key of {@code range} that has the type of its start, or empty if the source does not find one quickly.
      * It is only a hint at which to split {@code range}: higher keys can exist.

@@ -237,6 +237,11 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
+    public boolean hasFeatureLevel7() {
+        return simulation.hasFeatureLevel7;
+    }
+
+    @Override
     public void reportDamage(long epoch, String reason) {
         if (!simulation.drawMessageFault()) {
             simulation.writers.get(1).getUpdater().reportDamage(epoch, reason);

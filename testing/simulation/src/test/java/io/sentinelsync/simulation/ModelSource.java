@@ -1,6 +1,7 @@
 package io.sentinelsync.simulation;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.sentinelsync.core.BinaryWriter;
@@ -16,6 +17,7 @@ import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.KeySample;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.SentinelStore;
@@ -24,6 +26,7 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -197,6 +200,16 @@ final class ModelSource {
     SourceException postImageTimeout;
     int maxReadLagCommits;
     double splitLossProbability;
+
+    /** The chance that a document starts a range of a poll, and that it is in a worker's sample. */
+    double rangeBoundaryProbability = 0.2;
+
+    double sampleProbability = 0.5;
+
+    /** The factor by which a sample overstates the size of its collection. */
+    double statisticsError = 1;
+
+    int sampleCount;
 
     /** The estimate that a poll gives for each range. */
     long rangeDocumentCount = 5;
@@ -472,7 +485,7 @@ final class ModelSource {
         List<PendingRange> ranges = new ArrayList<>();
         DocumentKey start = DocumentKey.BEFORE_ALL;
         for (int id : stored.documents().keySet()) {
-            if (loop.drawChance(0.2)) {
+            if (loop.drawChance(rangeBoundaryProbability)) {
                 ranges.add(new PendingRange(
                         name, new KeyRange(start, KEYS.get(id)), rangeDocumentCount, ranges.size() % CHANNEL_COUNT));
                 start = KEYS.get(id);
@@ -481,6 +494,18 @@ final class ModelSource {
         ranges.add(new PendingRange(
                 name, new KeyRange(start, DocumentKey.AFTER_ALL), rangeDocumentCount, ranges.size() % CHANNEL_COUNT));
         return ranges;
+    }
+
+    KeySample sampleKeys(String collection) {
+        sampleCount++;
+        StoredCollection stored = selectReadState().collections.get(collection);
+        Set<Integer> ids = stored == null ? Set.of() : stored.documents().keySet();
+        return new KeySample(
+                ids.stream()
+                        .filter(id -> loop.drawChance(sampleProbability))
+                        .map(KEYS::get)
+                        .collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder())),
+                (long) (ids.size() * statisticsError));
     }
 
     Optional<DocumentKey> findLastKey(PendingRange range) {

@@ -11,7 +11,6 @@ import io.sentinelsync.ingest.protocol.SpoolClient;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.EncodedChunk;
-import io.sentinelsync.replicator.scan.ScanMethods;
 import io.sentinelsync.replicator.scan.ScanMethods.ReadRequest;
 import io.sentinelsync.replicator.scan.ScanMethods.RowsRequest;
 import io.sentinelsync.replicator.scan.ScanWorker;
@@ -20,6 +19,7 @@ import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeySample;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
@@ -39,6 +39,11 @@ final class ModelWorker implements ScanWorker.ChunkSource {
 
     /** The streams of each read. */
     final List<List<StreamId>> reads = new ArrayList<>();
+
+    /** The channels of all reads, and of those for several streams. */
+    final Set<Integer> readChannels = new HashSet<>();
+
+    final Set<Integer> sharedChannels = new HashSet<>();
 
     private final Simulation simulation;
     private final List<CompletableFuture<?>> openCalls = new ArrayList<>();
@@ -110,9 +115,7 @@ final class ModelWorker implements ScanWorker.ChunkSource {
         var arrival = new CompletableFuture<Q>();
         process.runTask(() -> arrival.complete(request));
         CompletableFuture<R> call = arrival.thenCompose(unused -> (CompletableFuture<R>)
-                (method.equals(ScanMethods.READ_CHUNK) || method.equals(ScanMethods.READ_TAIL)
-                        ? worker.readChunk((ReadRequest) request)
-                        : readRows((RowsRequest) request)));
+                (request instanceof ReadRequest read ? worker.readChunk(read) : readRows((RowsRequest) request)));
         openCalls.removeIf(CompletableFuture::isDone);
         openCalls.add(call);
         return call;
@@ -124,6 +127,10 @@ final class ModelWorker implements ScanWorker.ChunkSource {
         // The model source has no index.
         boolean allowsFilter = filterMode == ScanWorker.FilterMode.ANY;
         reads.add(streams);
+        readChannels.add(range.channel());
+        if (streams.size() > 1) {
+            sharedChannels.add(range.channel());
+        }
         scannedCollections.add(range.collection());
         filteredReadCount += allowsFilter ? 1 : 0;
         ModelProcess reader = process;
@@ -146,6 +153,11 @@ final class ModelWorker implements ScanWorker.ChunkSource {
     @Override
     public CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range) {
         return process.callSource(() -> simulation.source.findLastKey(range));
+    }
+
+    @Override
+    public CompletableFuture<KeySample> sampleKeys(String collection) {
+        return process.callSource(() -> simulation.source.sampleKeys(collection));
     }
 
     @Override

@@ -122,6 +122,11 @@ final class RandomScenario {
         source.maxReadLagCommits = loop.drawElement(List.of(0, 5, 100));
         source.splitLossProbability = loop.drawElement(List.of(0.0, 0.5));
         source.rangeDocumentCount = loop.drawElement(List.of(5, 5000));
+        if (seed % 3 == 0) {
+            // Workers then divide the ranges among further channels, down to single documents.
+            source.rangeBoundaryProbability = 0.05;
+            source.statisticsError = 100;
+        }
         source.paddingBytes = loop.drawElement(List.of(0, 0, 0, 2000));
         // The last collection does not exist until a stream is running.
         for (int count = random.nextInt(40); count > 0; count--) {

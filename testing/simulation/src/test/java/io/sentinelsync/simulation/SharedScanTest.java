@@ -303,6 +303,10 @@ class SharedScanTest extends ScenarioTestBase {
 
     /** The first stream's request waits at the worker while the second stream applies an update of every document. */
     private void joinReadBelowLowWatermark() {
+        // After a move, a worker's next read can be for keys that only one stream has left on the old channel.
+        // Idle workers forget their moves and samples.
+        source.sampleProbability = 0;
+        loop.runFor(Duration.ofSeconds(10));
         List<ModelStream> streams = addStreams(2);
         awaitScannedCount(DOCUMENT_COUNT / 4);
         StreamProtocol lateStream = streams.get(1).getLeader().protocol;

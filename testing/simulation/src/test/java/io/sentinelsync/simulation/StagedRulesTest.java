@@ -3,6 +3,7 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.protocol.DisputedKeys;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.SourceError;
@@ -92,6 +93,23 @@ class StagedRulesTest {
         assertThat(listOperations(SERVED_BUCKET::equals)).isEmpty();
         assertThat(listOperations(bucket -> true)).hasSize(DOCUMENT_COUNT);
         assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void movesRangeOfStagedScanOnlyToChannelsThatNoSnapshotUses() {
+        source.rangeBoundaryProbability = 0;
+        source.rangeDocumentCount = 1_000_000;
+        simulation.workers.forEach(worker -> worker.readChannels.clear());
+
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+
+        assertThat(simulation.workers.stream()
+                        .flatMap(worker -> worker.readChannels.stream())
+                        .distinct())
+                .hasSizeGreaterThan(1)
+                .allMatch(channel -> channel / ScanPlan.CHANNEL_COUNT % 2 == 1);
+        switchAndConverge();
+        assertThat(listOperations(bucket -> true)).hasSize(DOCUMENT_COUNT);
     }
 
     @Test

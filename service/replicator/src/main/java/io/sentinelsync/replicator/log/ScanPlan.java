@@ -11,6 +11,7 @@ import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.source.KeyRange;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The progress of a stream's scans. It is a value in the document index, so it commits with the chunks that it counts.
@@ -28,8 +29,13 @@ public record ScanPlan(
         long scannedDocumentCount,
         long scannedBytes) {
 
-    /** The number of chunks of one stream that can be in progress at once. */
+    /**
+     * The channels among which a collection is split. Each has one chunk in progress. A staged scan uses the next as many, and the two
+     * kinds of scans keep alternating in blocks of this size.
+     */
     public static final int CHANNEL_COUNT = 128;
+
+    private static final int MAX_BLOCK_COUNT = 1 << 20;
 
     /** Version 1 has no channels. */
     private static final int FORMAT_VERSION = 2;
@@ -45,6 +51,24 @@ public record ScanPlan(
     public record PendingRange(String collection, KeyRange keys, long estimatedDocumentCount, int channel) {
         public PendingRange withKeys(KeyRange newKeys, long newDocumentCount) {
             return new PendingRange(collection, newKeys, newDocumentCount, channel);
+        }
+
+        public boolean overlapsRange(PendingRange other) {
+            return collection.equals(other.collection)
+                    && keys.start().compareTo(other.keys.end()) < 0
+                    && other.keys.start().compareTo(keys.end()) < 0;
+        }
+
+        /** Returns the parts before and after {@code other} that are not empty, each with this range's estimate. */
+        public List<PendingRange> subtractRange(PendingRange other) {
+            return overlapsRange(other)
+                    ? Stream.of(
+                                    new KeyRange(keys.start(), other.keys.start()),
+                                    new KeyRange(other.keys.end(), keys.end()))
+                            .filter(part -> part.start().compareTo(part.end()) < 0)
+                            .map(part -> withKeys(part, estimatedDocumentCount))
+                            .toList()
+                    : List.of(this);
         }
 
         public void writeTo(BinaryWriter writer) {
@@ -63,6 +87,15 @@ public record ScanPlan(
             int channel = Math.floorMod(keys.end().bytes().computeHash(), CHANNEL_COUNT);
             return new PendingRange(collection, keys, reader.readVarLong(), channel);
         }
+    }
+
+    /**
+     * Returns a channel for the same kind of scan as {@code channel}, which is unlikely to be in use if {@code seed} is random.
+     * Consecutive values of {@code index} select consecutive workers.
+     */
+    public static int deriveChannel(int channel, int seed, int index) {
+        int block = 2 * (1 + Math.floorMod(seed / CHANNEL_COUNT, MAX_BLOCK_COUNT)) + channel / CHANNEL_COUNT % 2;
+        return block * CHANNEL_COUNT + Math.floorMod((long) seed + index, CHANNEL_COUNT);
     }
 
     public static ScanPlan readFrom(IndexReader index) {

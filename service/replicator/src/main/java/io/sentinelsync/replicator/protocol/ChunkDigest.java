@@ -9,6 +9,7 @@ import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.sentinel.ParsedSentinel;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.source.Chunk;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param entries index keys in ascending order, each followed by its hash
  * @param collectionIdentity see {@link Chunk#collectionIdentity}; also null from a worker of an earlier release. It is an optional
  *     end of the message, which earlier releases do not read
+ * @param moves can include keys of the chunk, which stay on its channel. {@link #writeTo} omits them
  */
 public record ChunkDigest(
         NodeId worker,
@@ -34,7 +36,8 @@ public record ChunkDigest(
         long sourceBytes,
         long rowBytes,
         Bytes entries,
-        @Nullable String collectionIdentity) {
+        @Nullable String collectionIdentity,
+        List<RangeMove> moves) {
 
     public ChunkDigest(
             NodeId worker,
@@ -45,7 +48,21 @@ public record ChunkDigest(
             long sourceBytes,
             long rowBytes,
             Bytes entries) {
-        this(worker, readId, sentinel, range, scannedCount, sourceBytes, rowBytes, entries, null);
+        this(worker, readId, sentinel, range, scannedCount, sourceBytes, rowBytes, entries, null, List.of());
+    }
+
+    public ChunkDigest withMoves(List<RangeMove> newMoves) {
+        return new ChunkDigest(
+                worker,
+                readId,
+                sentinel,
+                range,
+                scannedCount,
+                sourceBytes,
+                rowBytes,
+                entries,
+                collectionIdentity,
+                newMoves);
     }
 
     public void writeTo(BinaryWriter writer) {
@@ -69,7 +86,8 @@ public record ChunkDigest(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readBytes(),
-                reader.hasRemaining() ? reader.readString() : null);
+                reader.hasRemaining() ? reader.readString() : null,
+                List.of());
     }
 
     ParsedSentinel parseSentinel() {

@@ -13,9 +13,18 @@ import java.util.List;
  * @param allowsSplit whether the chunk may start inside a range, which leaves the stream with one more range
  * @param prefersTail whether the chunk should start after the last key that the source has in the only range. It requires {@code
  *     allowsSplit}. The RPC method implies it, so {@link #writeTo} omits it
+ * @param partCount the number of channels among which the worker may divide the rest of the chunk's range. With 1 it only repeats
+ *     its earlier {@link ChunkDigest#moves}, and with {@link #NO_MOVES} it sends none. {@link #writeTo} omits it
  */
 public record ChunkRequest(
-        List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority, boolean prefersTail) {
+        List<PendingRange> ranges,
+        int maxDocumentCount,
+        boolean allowsSplit,
+        Priority priority,
+        boolean prefersTail,
+        int partCount) {
+    public static final int NO_MOVES = 0;
+
     /** In rising order, which reads a worker starts first, and for which other streams it may delay a read. */
     public enum Priority {
         /** No confirmation waits for the scan. It waits for any stream. */
@@ -27,11 +36,15 @@ public record ChunkRequest(
     }
 
     public ChunkRequest(List<PendingRange> ranges, int maxDocumentCount, boolean allowsSplit, Priority priority) {
-        this(ranges, maxDocumentCount, allowsSplit, priority, false);
+        this(ranges, maxDocumentCount, allowsSplit, priority, false, NO_MOVES);
     }
 
     public ChunkRequest withTailPreference() {
-        return new ChunkRequest(ranges, maxDocumentCount, allowsSplit, priority, true);
+        return new ChunkRequest(ranges, maxDocumentCount, allowsSplit, priority, true, NO_MOVES);
+    }
+
+    public ChunkRequest withPartCount(int newPartCount) {
+        return new ChunkRequest(ranges, maxDocumentCount, allowsSplit, priority, prefersTail, newPartCount);
     }
 
     public boolean isUrgent() {

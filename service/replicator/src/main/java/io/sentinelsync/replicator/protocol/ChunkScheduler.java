@@ -3,18 +3,21 @@ package io.sentinelsync.replicator.protocol;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.index.IndexOverlay;
+import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkScan.Phase;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,6 +45,12 @@ final class ChunkScheduler {
 
     private static final int MAX_OFFERED_RANGES = 32;
 
+    /** With this many channels or fewer, the stream asks workers to divide its ranges. Fewer channels read more slowly. */
+    private static final int LOW_CHANNEL_COUNT = ScanPlan.CHANNEL_COUNT * 3 / 4;
+
+    /** Channels divide the memory for digests, so a stream with this many ignores the moves that other streams have asked for. */
+    private static final int MAX_CHANNEL_COUNT = 2 * ScanPlan.CHANNEL_COUNT;
+
     /**
      * A read of a tail leaves a shorter one if more than a chunk is inserted meanwhile, or if the source names no last key. After this
      * many, only one request in this many asks for the tail.
@@ -67,6 +76,9 @@ final class ChunkScheduler {
 
     private long digestBytesPerDocument = 64;
     private int changesSinceCount;
+
+    /** Whether a digest waits for memory. The leader then limits the scan, and further channels would only hold more rows. */
+    private boolean hasComparisonBacklog;
 
     /**
      * Beyond this, the chunk that has to remember the most events is read again. It grows with the memory, because a stream
@@ -124,6 +136,7 @@ final class ChunkScheduler {
                 limits.scanBytes() / EncodedChunk.OBJECT_OVERHEAD_BYTES);
         long digestBytes = limits.scanBytes() / 2 / ranges.getChannels().size();
         int maxDocumentCount = Ints.saturatedCast(Math.max(1, digestBytes / digestBytesPerDocument));
+        int partCount = computePartCount();
         for (int channel : ranges.getChannels()) {
             if (!scans.containsKey(channel)) {
                 List<PendingRange> offered = ranges.listRanges(channel, MAX_OFFERED_RANGES);
@@ -135,10 +148,26 @@ final class ChunkScheduler {
                 }
                 long scanId = lastScanId.incrementAndGet();
                 scans.put(channel, new ChunkScan(scanId, sentinel, offered));
+                var request = new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority);
                 effects.readChunk(
-                        scanId, new ChunkRequest(offered, maxDocumentCount, allowsSplit, priority, unbounded != null));
+                        scanId, unbounded != null ? request.withTailPreference() : request.withPartCount(partCount));
             }
         }
+    }
+
+    /** Every channel gets the same count, because the estimates of the ranges that remain longest have proved wrong. */
+    private int computePartCount() {
+        int channelCount = ranges.getChannels().size();
+        if (!effects.hasFeatureLevel7() || !acceptsMoves()) {
+            return ChunkRequest.NO_MOVES;
+        }
+        return channelCount > LOW_CHANNEL_COUNT || hasComparisonBacklog
+                ? 1
+                : IntMath.divide(ScanPlan.CHANNEL_COUNT, channelCount, RoundingMode.CEILING);
+    }
+
+    private boolean acceptsMoves() {
+        return ranges.getCount() < MAX_RANGE_COUNT && ranges.getChannels().size() < MAX_CHANNEL_COUNT;
     }
 
     private boolean admitTailRead(String collection) {
@@ -213,6 +242,11 @@ final class ChunkScheduler {
             if (failures.checkFreshness(digest.parseSentinel(), scan.getLowWatermark(), nowNanos)) {
                 ranges.splitAt(digest.range());
                 scan.holdDigest(digest, barriers.requestBarrier());
+                // Only now is it certain that no read in progress covers the moved keys. Their next one has a new low
+                // watermark.
+                if (acceptsMoves()) {
+                    digest.moves().forEach(move -> ranges.moveKeys(move.range(), digest.range()));
+                }
                 if (digest.scannedCount() > 0) {
                     digestBytesPerDocument = Math.max(8, digest.entries().length() / digest.scannedCount());
                 }
@@ -229,6 +263,7 @@ final class ChunkScheduler {
     }
 
     void startComparisons(ResourceLimits limits) {
+        hasComparisonBacklog = false;
         long reservedBytes = 0;
         for (ChunkScan scan : scans.values()) {
             reservedBytes += scan.getReservedBytes();
@@ -237,6 +272,7 @@ final class ChunkScheduler {
             if (scan.getPhase() == Phase.RECEIVED) {
                 long pageBytes = scan.getMaxPageBytes(limits.getEntryBytes());
                 if (reservedBytes > 0 && reservedBytes + pageBytes > limits.scanBytes()) {
+                    hasComparisonBacklog = true;
                     return;
                 }
                 reservedBytes += pageBytes;

@@ -158,7 +158,8 @@ public final class EncodedChunk {
                 sourceBytes,
                 heapBytes,
                 entries,
-                source.collectionIdentity());
+                source.collectionIdentity(),
+                List.of());
     }
 
     /**

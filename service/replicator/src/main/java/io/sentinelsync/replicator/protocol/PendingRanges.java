@@ -2,6 +2,8 @@ package io.sentinelsync.replicator.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.sentinelsync.core.Bytes;
@@ -60,6 +62,37 @@ final class PendingRanges {
             addRange(range.withKeys(
                     new KeyRange(range.keys().start(), key), range.estimatedDocumentCount() - upperCount));
             addRange(range.withKeys(new KeyRange(key, range.keys().end()), upperCount));
+        }
+    }
+
+    /**
+     * Assigns the keys of {@code move} to its channel, as far as they are on the channel of {@code chunk} and outside that chunk. The
+     * set of pending keys and the sum of the estimates stay the same.
+     */
+    void moveKeys(PendingRange move, PendingRange chunk) {
+        for (PendingRange part : move.subtractRange(chunk)) {
+            for (PendingRange range : listRanges(chunk.channel(), Integer.MAX_VALUE)) {
+                if (range.overlapsRange(part)) {
+                    moveKeysOfRange(part, range);
+                }
+            }
+        }
+    }
+
+    private void moveKeysOfRange(PendingRange move, PendingRange range) {
+        List<PendingRange> keptParts = range.subtractRange(move);
+        long keptCount =
+                keptParts.isEmpty() ? 0 : Math.max(0, range.estimatedDocumentCount() - move.estimatedDocumentCount());
+        removeRange(range);
+        addRange(move.withKeys(
+                new KeyRange(
+                        Comparators.max(range.keys().start(), move.keys().start()),
+                        Comparators.min(range.keys().end(), move.keys().end())),
+                range.estimatedDocumentCount() - keptCount));
+        // Further moves follow in key order, so the last part keeps the estimate.
+        for (PendingRange part : Lists.reverse(keptParts)) {
+            addRange(part.withKeys(part.keys(), keptCount));
+            keptCount = 0;
         }
     }
 

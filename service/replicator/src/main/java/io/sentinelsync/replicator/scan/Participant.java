@@ -8,8 +8,8 @@ import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
 import io.sentinelsync.replicator.protocol.EncodedChunk;
+import io.sentinelsync.replicator.protocol.RangeMove;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,10 +40,11 @@ final class Participant {
     Phase phase = Phase.WAITING;
     long phaseStartNanos;
 
-    /** The ranges of the request, less the keys of the chunk once it is read. */
+    /** The ranges of the request, less the keys of the chunk and of its moves once it is read. */
     List<PendingRange> ranges;
 
     boolean isServed;
+
     long readId;
 
     @Nullable
@@ -75,15 +76,13 @@ final class Participant {
         PendingRange served = requireNonNull(findRange(digest.range()));
         List<PendingRange> remaining = new ArrayList<>(ranges);
         remaining.remove(served);
-        KeyRange keys = digest.range().keys();
-        for (KeyRange part : List.of(
-                new KeyRange(served.keys().start(), keys.start()),
-                new KeyRange(keys.end(), served.keys().end()))) {
-            if (part.start().compareTo(part.end()) < 0) {
-                remaining.add(served.withKeys(part, served.estimatedDocumentCount()));
-            }
-        }
+        remaining.addAll(served.subtractRange(digest.range()));
         ranges = remaining;
+        for (RangeMove move : digest.moves()) {
+            ranges = ranges.stream()
+                    .flatMap(range -> range.subtractRange(move.range()).stream())
+                    .toList();
+        }
     }
 
     /** Returns the range for which the stream accepts a chunk that starts where {@code other} does. */

@@ -32,6 +32,16 @@ final class ReadPlanner {
         Participant getFirst() {
             return members.get(0);
         }
+
+        /** Returns the lowest part count among the members of the highest priority, so that a small scan cannot fragment a large one. */
+        int getPartCount() {
+            return members.stream()
+                    .filter(member ->
+                            member.request.priority() == getFirst().request.priority())
+                    .mapToInt(member -> member.request.partCount())
+                    .min()
+                    .orElseThrow();
+        }
     }
 
     private ReadPlanner() {}

@@ -33,6 +33,7 @@ final class ReadThrottle {
      * A started read.
      *
      * @param isFullSize whether memory limits the read, rather than what is known of the source's speed
+     * @param isGrowing whether only the size of the previous read limits this one
      * @param nanosPerByte 0 without a rate limit
      */
     record Permit(
@@ -40,6 +41,7 @@ final class ReadThrottle {
             int streamCount,
             int documentCount,
             boolean isFullSize,
+            boolean isGrowing,
             long chunkBytes,
             double nanosPerByte,
             long startNanos) {}
@@ -49,7 +51,8 @@ final class ReadThrottle {
      *
      * @param minLatencyNanos the shortest duration since the last read of the minimum count, which no smaller read avoids; 0 if unknown
      */
-    private record ReadSize(long documentCount, int streamCount, long minLatencyNanos, boolean isFullSize) {}
+    private record ReadSize(
+            long documentCount, int streamCount, long minLatencyNanos, boolean isFullSize, boolean isGrowing) {}
 
     private final WorkerLimits limits;
     private final BackgroundBudget budget;
@@ -105,12 +108,18 @@ final class ReadThrottle {
         ReadSize size = readSizes.getOrDefault(
                 collection,
                 new ReadSize(
-                        Math.min(FIRST_DOCUMENT_COUNT, chunkBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES), 1, 0, false));
+                        Math.min(FIRST_DOCUMENT_COUNT, chunkBytes / EncodedChunk.OBJECT_OVERHEAD_BYTES),
+                        1,
+                        0,
+                        false,
+                        true));
         // Each further stream can select every document.
         long count = size.documentCount() * size.streamCount() / Math.max(streamCount, size.streamCount());
         int documentCount = (int) Longs.constrainToRange(count, 1, Math.min(maxDocumentCount, MAX_DOCUMENT_COUNT));
         boolean isFullSize = size.isFullSize() || documentCount < count;
-        return new Permit(collection, streamCount, documentCount, isFullSize, chunkBytes, nanosPerByte, nowNanos);
+        boolean isGrowing = size.isGrowing() && !isFullSize;
+        return new Permit(
+                collection, streamCount, documentCount, isFullSize, isGrowing, chunkBytes, nanosPerByte, nowNanos);
     }
 
     /**
@@ -147,7 +156,12 @@ final class ReadThrottle {
         }
         readSizes.put(
                 permit.collection(),
-                new ReadSize(count, permit.streamCount(), minLatencyNanos, documentCount > 0 && count < timedCount));
+                new ReadSize(
+                        count,
+                        permit.streamCount(),
+                        minLatencyNanos,
+                        documentCount > 0 && count < timedCount,
+                        count >= 2L * permit.documentCount()));
     }
 
     /** Makes the next scan start with one small read, because the source can be much slower by then. */

@@ -1,8 +1,10 @@
 package io.sentinelsync.replicator.scan;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Backoff;
@@ -13,6 +15,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.protocol.ChunkComparison;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
@@ -26,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -47,7 +51,10 @@ public final class ScanClient {
     private final Map<NodeId, Long> failedAtNanos = new HashMap<>();
 
     @GuardedBy("this")
-    private final Map<Integer, NodeId> workersByChannel = new HashMap<>();
+    private final Map<Integer, NodeId> workersByChannel = createChannelMap();
+
+    /** For the channels of moves, until their first request. */
+    private final Map<Integer, List<ShardId>> peerIdsByChannel = createChannelMap();
 
     /** Doubles when a call times out, so that a slow source or network still allows progress. */
     @GuardedBy("this")
@@ -62,16 +69,33 @@ public final class ScanClient {
     public CompletableFuture<Optional<ChunkDigest>> readChunk(ChunkRequest request) {
         long startNanos = environment.getNanos();
         NodeId worker = request.prefersTail() ? environment.getNodeId() : selectWorker(request.getChannel());
+        List<ShardId> peerIds = requireNonNullElse(peerIdsByChannel.remove(request.getChannel()), List.of());
+        if (!peerIds.isEmpty()) {
+            NodeId workerOfPeers = selectWorker(request.getChannel(), Set.of());
+            if (!workerOfPeers.equals(worker)) {
+                sendWithdrawal(workerOfPeers, request.getChannel());
+                peerIds = List.of();
+            }
+        }
         if (readerId.getCount() > 1 && !request.prefersTail()) {
             withdrawFromPreviousWorker(request.getChannel(), worker);
         }
-        var method = request.prefersTail() ? ScanMethods.READ_TAIL : ScanMethods.READ_CHUNK;
-        return callWorker(worker, method, new ReadRequest(readerId, request)).thenApply(digest -> {
-            if (digest.isPresent()) {
-                recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
-            }
-            return digest;
-        });
+        var method = request.prefersTail()
+                ? ScanMethods.READ_TAIL
+                : request.partCount() == ChunkRequest.NO_MOVES
+                        ? ScanMethods.READ_CHUNK
+                        : ScanMethods.READ_CHUNK_WITH_MOVES;
+        return callWorker(worker, method, new ReadRequest(readerId, request, peerIds))
+                .thenApply(digest -> {
+                    if (digest.isPresent()) {
+                        recordRead(Duration.ofNanos(environment.getNanos() - startNanos));
+                        digest.get()
+                                .moves()
+                                .forEach(move ->
+                                        peerIdsByChannel.put(move.range().channel(), move.peerIds()));
+                    }
+                    return digest;
+                });
     }
 
     /** Compares the hashes, and fetches the rows that differ. */
@@ -99,11 +123,15 @@ public final class ScanClient {
 
     /** Returns the worker for {@code channel}, or the next one that is alive and has not just failed. */
     synchronized NodeId selectWorker(int channel) {
-        List<NodeId> workers = environment.listWorkers();
         failedAtNanos.values().removeIf(nanos -> environment.getNanos() - nanos >= AVOIDANCE_NANOS);
+        return selectWorker(channel, failedAtNanos.keySet());
+    }
+
+    private NodeId selectWorker(int channel, Set<NodeId> avoidedWorkers) {
+        List<NodeId> workers = environment.listWorkers();
         for (int step = 0; step < workers.size(); step++) {
             NodeId worker = workers.get((channel + step) % workers.size());
-            if (environment.isAlive(worker) && !failedAtNanos.containsKey(worker)) {
+            if (environment.isAlive(worker) && !avoidedWorkers.contains(worker)) {
                 return worker;
             }
         }
@@ -123,9 +151,13 @@ public final class ScanClient {
     private synchronized void withdrawFromPreviousWorker(int channel, NodeId worker) {
         NodeId previous = workersByChannel.put(channel, worker);
         if (previous != null && !previous.equals(worker)) {
-            Futures.ignoreResult(environment.callNode(
-                    previous, ScanMethods.READ_ROWS, RowsRequest.createWithdrawal(readerId, channel), timeout));
+            sendWithdrawal(previous, channel);
         }
+    }
+
+    private void sendWithdrawal(NodeId worker, int channel) {
+        Futures.ignoreResult(environment.callNode(
+                worker, ScanMethods.READ_ROWS, RowsRequest.createWithdrawal(readerId, channel), getTimeout()));
     }
 
     private CompletableFuture<Bytes> readRows(ChunkDigest digest, BitSet selection, boolean isLast) {
@@ -133,6 +165,15 @@ public final class ScanClient {
                 digest.worker(),
                 ScanMethods.READ_ROWS,
                 new RowsRequest(readerId, digest.range().channel(), digest.readId(), selection, isLast));
+    }
+
+    /** Moves create channels without limit. An evicted entry costs only a delay or a second read. */
+    private static <V> Map<Integer, V> createChannelMap() {
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(8L * ScanPlan.CHANNEL_COUNT)
+                .<Integer, V>build()
+                .asMap();
     }
 
     private synchronized Duration getTimeout() {

@@ -8,6 +8,7 @@ import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.ChunkRequest;
+import io.sentinelsync.replicator.protocol.RangeMove;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import java.util.BitSet;
@@ -27,6 +28,28 @@ public final class ScanMethods {
             new Codec<>(
                     (digest, writer) -> writer.writeList(digest.stream().toList(), ChunkDigest::writeTo),
                     reader -> reader.readList(ChunkDigest::readFrom).stream().findFirst()));
+
+    /**
+     * {@link #READ_CHUNK} with {@link ChunkRequest#partCount}, {@link ReadRequest#peerIds} and {@link ChunkDigest#moves}. It needs
+     * feature level 7.
+     */
+    public static final RpcMethod<ReadRequest, Optional<ChunkDigest>> READ_CHUNK_WITH_MOVES = new RpcMethod<>(
+            READ_CHUNK.name(),
+            2,
+            TrafficClass.BULK,
+            new Codec<>(ReadRequest::writeWithMoves, ReadRequest::readWithMoves),
+            new Codec<>(
+                    (digest, writer) -> writer.writeList(digest.stream().toList(), (element, output) -> {
+                        output.writeList(element.moves(), RangeMove::writeTo);
+                        element.writeTo(output);
+                    }),
+                    reader -> reader
+                            .readList(input -> {
+                                List<RangeMove> moves = input.readList(RangeMove::readFrom);
+                                return ChunkDigest.readFrom(input).withMoves(moves);
+                            })
+                            .stream()
+                            .findFirst()));
 
     /** {@link #READ_CHUNK} for a request with {@code prefersTail}. A leader calls only its own node, so it needs no feature level. */
     public static final RpcMethod<ReadRequest, Optional<ChunkDigest>> READ_TAIL = new RpcMethod<>(
@@ -55,8 +78,25 @@ public final class ScanMethods {
      * A stream shard's request for its next chunk on a channel. It replaces the previous one, and releases that one's rows.
      *
      * @param readerId has the shard's index and count, with the ID of a revision of the rules in place of the stream's
+     * @param peerIds in the first request after a move to this channel, its {@link RangeMove#peerIds}; otherwise empty
      */
-    public record ReadRequest(ShardId readerId, ChunkRequest chunk) {}
+    public record ReadRequest(ShardId readerId, ChunkRequest chunk, List<ShardId> peerIds) {
+        public ReadRequest(ShardId readerId, ChunkRequest chunk) {
+            this(readerId, chunk, List.of());
+        }
+
+        private void writeWithMoves(BinaryWriter writer) {
+            chunk.writeTo(writer.writeLong(readerId.value()));
+            RangeMove.writePeerIds(peerIds, writer.writeVarLong(chunk.partCount()));
+        }
+
+        private static ReadRequest readWithMoves(BinaryReader reader) {
+            return new ReadRequest(
+                    new ShardId(reader.readLong()),
+                    ChunkRequest.readFrom(reader).withPartCount(reader.readVarInt()),
+                    RangeMove.readPeerIds(reader));
+        }
+    }
 
     /**
      * A request for some documents of a chunk, by their numbers in its digest.

@@ -33,6 +33,7 @@ import io.sentinelsync.rules.runtime.ScanFilters;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
+import io.sentinelsync.source.KeySample;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.compression.RowCompressor;
 import java.security.SecureRandom;
@@ -132,6 +133,11 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
     }
 
     @Override
+    public CompletableFuture<KeySample> sampleKeys(String collection) {
+        return CompletableFuture.supplyAsync(() -> source.sampleKeys(collection), blockingPool);
+    }
+
+    @Override
     public CompletableFuture<List<EncodedChunk>> evaluateChunk(
             List<ShardId> readerIds, String collection, Chunk chunk) {
         return CompletableFuture.supplyAsync(
@@ -194,7 +200,7 @@ public final class ScanService implements ScanEnvironment, ScanWorker.ChunkSourc
 
     private void registerHandlers(ScanWorker worker) {
         Rpc rpc = cluster.rpc();
-        for (var method : List.of(ScanMethods.READ_CHUNK, ScanMethods.READ_TAIL)) {
+        for (var method : List.of(ScanMethods.READ_CHUNK, ScanMethods.READ_CHUNK_WITH_MOVES, ScanMethods.READ_TAIL)) {
             rpc.register(
                     method,
                     request -> awaitRules(request.readerId().getStreamId())

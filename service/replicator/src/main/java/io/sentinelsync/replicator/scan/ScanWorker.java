@@ -16,6 +16,7 @@ import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.protocol.ChunkDigest;
 import io.sentinelsync.replicator.protocol.EncodedChunk;
+import io.sentinelsync.replicator.protocol.RangeMove;
 import io.sentinelsync.replicator.scan.Participant.Phase;
 import io.sentinelsync.replicator.scan.ReadPlanner.Read;
 import io.sentinelsync.replicator.scan.ReadThrottle.Permit;
@@ -24,13 +25,16 @@ import io.sentinelsync.replicator.scan.ScanMethods.RowsRequest;
 import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.KeySample;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +86,9 @@ public final class ScanWorker {
         /** Returns a key near the end of {@code range}. Any result gives a correct scan. */
         CompletableFuture<Optional<DocumentKey>> findLastKey(PendingRange range);
 
+        /** Any result gives a correct scan. */
+        CompletableFuture<KeySample> sampleKeys(String collection);
+
         /** Returns the rows of each of {@code readerIds}, which all have the same rules. */
         CompletableFuture<List<EncodedChunk>> evaluateChunk(List<ShardId> readerIds, String collection, Chunk chunk);
     }
@@ -92,6 +99,9 @@ public final class ScanWorker {
 
     @GuardedBy("this")
     private final ReadThrottle throttle;
+
+    @GuardedBy("this")
+    private final RangeMover mover = new RangeMover(this::startSampling);
 
     @GuardedBy("this")
     private final Map<Integer, Map<ShardId, Participant>> channels = new TreeMap<>();
@@ -105,6 +115,10 @@ public final class ScanWorker {
 
     @GuardedBy("this")
     private final Map<ShardId, Long> lastFetchNanos = new HashMap<>();
+
+    /** The readers that have left for another worker since their last request. */
+    @GuardedBy("this")
+    private final Set<ShardId> withdrawnIds = new HashSet<>();
 
     @GuardedBy("this")
     private long lastReadId;
@@ -135,7 +149,16 @@ public final class ScanWorker {
         Participant previous = participants.get(request.readerId());
         long queuedAtNanos = previous == null || previous.isServed ? nowNanos : previous.queuedAtNanos;
         var participant = new Participant(request.readerId(), request.chunk(), queuedAtNanos, nowNanos);
+        mover.observeRequest(participant);
         participants.put(request.readerId(), participant);
+        withdrawnIds.remove(request.readerId());
+        for (ShardId peerId : request.peerIds()) {
+            if (!withdrawnIds.contains(peerId) && !participants.containsKey(peerId)) {
+                var peer = new Participant(peerId, request.chunk(), nowNanos, nowNanos);
+                peer.enterPhase(Phase.EXPECTED, nowNanos);
+                participants.put(peerId, peer);
+            }
+        }
         if (lastRequestNanos.put(request.readerId(), nowNanos) == null) {
             newStreamNanos = nowNanos;
         }
@@ -149,9 +172,10 @@ public final class ScanWorker {
     public synchronized CompletableFuture<Bytes> readRows(RowsRequest request) {
         Participant participant =
                 channels.getOrDefault(request.channel(), Map.of()).get(request.readerId());
-        if (participant != null && request.isWithdrawal()) {
+        if (request.isWithdrawal()) {
+            withdrawnIds.add(request.readerId());
             // A waiting or reading participant belongs to a later request.
-            if (participant.phase == Phase.HOLDING || participant.phase == Phase.EXPECTED) {
+            if (participant != null && (participant.phase == Phase.HOLDING || participant.phase == Phase.EXPECTED)) {
                 removeParticipant(participant);
                 advanceChannel(request.channel());
             }
@@ -295,6 +319,7 @@ public final class ScanWorker {
     private void evaluateChunk(
             Read read, long readId, Permit permit, @Nullable Chunk chunk, @Nullable Throwable readFailure) {
         long replyNanos = environment.getNanos();
+        Map<Participant, List<RangeMove>> moves = chunk == null ? Map.of() : planMoves(read, readId, permit, chunk);
         var rowBytes = new AtomicLong();
         List<CompletableFuture<?>> responses = new ArrayList<>();
         Map<StreamId, List<Participant>> membersByRules = read.members().stream()
@@ -309,8 +334,11 @@ public final class ScanWorker {
         }
         for (Participant member : read.members()) {
             responses.add(requireNonNull(evaluations.get(member))
-                    .thenApply(rows ->
-                            holdRows(member, rows.createDigest(environment.getNodeId(), readId, read.range()), rows))
+                    .thenApply(rows -> holdRows(
+                            member,
+                            rows.createDigest(environment.getNodeId(), readId, read.range())
+                                    .withMoves(moves.getOrDefault(member, List.of())),
+                            rows))
                     .whenComplete((digest, failure) -> {
                         if (failure == null) {
                             rowBytes.addAndGet(digest.rowBytes());
@@ -324,6 +352,31 @@ public final class ScanWorker {
         Futures.onCompletion(
                 CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)),
                 (unused, failure) -> finishRead(read, permit, chunk, rowBytes.get(), replyNanos));
+    }
+
+    private synchronized Map<Participant, List<RangeMove>> planMoves(
+            Read read, long readId, Permit permit, Chunk chunk) {
+        // A scan that ends while its reads still grow is too small to divide.
+        if (!permit.isGrowing()) {
+            mover.divideRange(
+                    read,
+                    readId,
+                    chunk,
+                    limits.readCount() * environment.listWorkers().size());
+        }
+        return mover.deliverMoves(
+                read, channels.getOrDefault(read.range().channel(), Map.of()).values());
+    }
+
+    private void startSampling(String collection) {
+        Futures.onCompletion(
+                source.sampleKeys(collection),
+                (sample, failure) -> recordSample(collection, failure == null ? sample : KeySample.EMPTY),
+                environment.getExecutor());
+    }
+
+    private synchronized void recordSample(String collection, KeySample sample) {
+        mover.recordSample(collection, sample);
     }
 
     private synchronized ChunkDigest holdRows(Participant member, ChunkDigest digest, EncodedChunk rows) {
@@ -365,8 +418,10 @@ public final class ScanWorker {
         channels.values().removeIf(Map::isEmpty);
         if (channels.isEmpty()) {
             lastRequestNanos.clear();
+            withdrawnIds.clear();
             hasFailedRead = false;
             throttle.discardMeasurements();
+            mover.discardState();
         }
         plannedReads.clear();
         startReads();

@@ -22,7 +22,9 @@ class TouchedKeyLimitTest {
     @CsvSource({"16, 64, 300000, true", "256, 64, 300000, false", "1, 64, 20000, false", "1, 1, 20000, true"})
     void discardsChunkOnlyWhenTouchedKeysExceedMemoryShare(
             long scanMebibytes, long touchedKeyMebibytes, int keyCount, boolean isDiscarded) {
-        StreamEffects effects = Reflection.newProxy(StreamEffects.class, (proxy, method, arguments) -> null);
+        StreamEffects effects = Reflection.newProxy(
+                StreamEffects.class,
+                (proxy, method, arguments) -> method.getReturnType() == boolean.class ? Boolean.TRUE : null);
         var ranges = new PendingRanges();
         ranges.addRange(new PendingRange("orders", KeyRange.ALL, 1_000_000, 0));
         var chunks = new ChunkScheduler(

@@ -1,7 +1,9 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
 import io.sentinelsync.bson.BsonScanner;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CollectionNames;
@@ -10,12 +12,14 @@ import io.sentinelsync.source.Chunk;
 import io.sentinelsync.source.Chunk.ScannedDocument;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.KeySample;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +52,15 @@ final class CollectionScanner {
 
     /** A source that cannot read its index backwards sorts the whole range. */
     private static final Duration MAX_LAST_KEY_TIME = Duration.ofSeconds(1);
+
+    /** With this many samples, the largest of 128 ranges is about 1.5 times the mean. */
+    private static final int SAMPLES_PER_RANGE = 32;
+
+    /** Every worker can take a sample, so one has a key for this many documents, or else this many keys. */
+    private static final int DOCUMENTS_PER_SAMPLE = 256;
+
+    /** For a sample of a twentieth or more, MongoDB reads the whole collection. */
+    private static final int MIN_DOCUMENTS_PER_SAMPLE = 21;
 
     private static final int VISIT_BATCH_SIZE = 2000;
 
@@ -179,13 +192,8 @@ final class CollectionScanner {
         if (maxRangeCount <= 1) {
             return List.of(KeyRange.ALL);
         }
-        List<DocumentKey> samples = new KeySampler(session, collection, MAX_SAMPLING_TIME)
-                .sampleIds(maxRangeCount).stream()
-                        .map(DocumentKey::fromBsonValue)
-                        .filter(CollectionScanner::isExpressible)
-                        .sorted()
-                        .distinct()
-                        .toList();
+        List<DocumentKey> samples = sampleKeys(Math.multiplyExact(maxRangeCount, SAMPLES_PER_RANGE), maxRangeCount)
+                .asList();
         int rangeCount = Math.min(maxRangeCount, samples.size());
         List<KeyRange> ranges = new ArrayList<>();
         DocumentKey start = DocumentKey.BEFORE_ALL;
@@ -196,6 +204,23 @@ final class CollectionScanner {
         }
         ranges.add(new KeyRange(start, DocumentKey.AFTER_ALL));
         return ranges;
+    }
+
+    KeySample sampleKeys() {
+        long documentCount = estimateDocumentCount();
+        int sampleCount = (int) Math.min(
+                documentCount / MIN_DOCUMENTS_PER_SAMPLE + 1,
+                Longs.constrainToRange(
+                        documentCount / DOCUMENTS_PER_SAMPLE, DOCUMENTS_PER_SAMPLE, KeySample.MAX_KEY_COUNT));
+        return new KeySample(sampleKeys(sampleCount, Math.min(sampleCount, DOCUMENTS_PER_SAMPLE)), documentCount);
+    }
+
+    private ImmutableSortedSet<DocumentKey> sampleKeys(int sampleCount, int rangeCount) {
+        return new KeySampler(session, collection, MAX_SAMPLING_TIME)
+                .sampleIds(sampleCount, rangeCount).stream()
+                        .map(DocumentKey::fromBsonValue)
+                        .filter(CollectionScanner::isExpressible)
+                        .collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder()));
     }
 
     Optional<DocumentKey> findLastKey(KeyRange range) {

@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
 final class KeySampler {
     private static final Logger LOG = LoggerFactory.getLogger(KeySampler.class);
 
-    /** A scan lasts as long as its largest range. With this many samples, the largest of 128 is about 1.5 times the mean. */
-    private static final int SAMPLES_PER_RANGE = 32;
-
     /** The batches that arrive within the time limit are used even if the rest does not. */
     private static final int BATCH_SIZE = 256;
 
@@ -46,14 +43,16 @@ final class KeySampler {
         this.timeLimit = timeLimit;
     }
 
-    /** Returns values in any order, possibly repeated. Fails only if the source is unavailable. */
-    List<BsonValue> sampleIds(int rangeCount) {
+    /**
+     * Returns up to {@code sampleCount} values in any order, possibly repeated. If the source yields fewer than {@code rangeCount}, it
+     * interpolates that many. Fails only if the source is unavailable.
+     */
+    List<BsonValue> sampleIds(int sampleCount, int rangeCount) {
         List<BsonValue> ids = new ArrayList<>();
         BsonDocument aggregate = new BsonDocument("aggregate", new BsonString(collection))
                 .append(
                         "pipeline",
-                        BsonArray.parse("[{$sample: {size: %d}}, {$project: {_id: 1}}]"
-                                .formatted(Math.multiplyExact(rangeCount, SAMPLES_PER_RANGE))))
+                        BsonArray.parse("[{$sample: {size: %d}}, {$project: {_id: 1}}]".formatted(sampleCount)))
                 .append("cursor", createBatchOptions());
         if (tryQuery(aggregate, ids::add) || ids.size() >= rangeCount) {
             return ids;

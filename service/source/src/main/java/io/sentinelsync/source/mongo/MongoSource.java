@@ -21,6 +21,7 @@ import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Finding;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.KeySample;
 import io.sentinelsync.source.ResumeToken;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.RoundRequest;
@@ -314,6 +315,11 @@ public final class MongoSource implements Source {
     @Override
     public List<KeyRange> splitKeyRanges(String collection, int maxRangeCount) {
         return runScan(collection, scanner -> scanner.splitKeyRanges(maxRangeCount));
+    }
+
+    @Override
+    public KeySample sampleKeys(String collection) {
+        return runScan(collection, CollectionScanner::sampleKeys);
     }
 
     @Override

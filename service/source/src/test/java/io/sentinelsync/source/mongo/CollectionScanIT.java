@@ -14,6 +14,7 @@ import io.sentinelsync.source.CollectionInfo;
 import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
+import io.sentinelsync.source.KeySample;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceError;
 import java.util.ArrayList;
@@ -297,6 +298,19 @@ class CollectionScanIT extends MongoSourceFixture {
                                         .documents())
                         .hasSizeBetween(400, 600));
         assertThat(scanKeys(4, 1000, "{}")).hasSize(2000);
+    }
+
+    @Test
+    void samplesSkewedKeysInProportionToTheirDocuments() {
+        assertThat(source.sampleKeys("orders").keys()).isEmpty();
+        insertIds(4000, index -> index < 2000 ? new BsonInt32(index) : new BsonString("order-" + index));
+
+        KeySample sample = source.sampleKeys("orders");
+
+        assertThat(sample.documentCount()).isEqualTo(4000);
+        assertThat(sample.keys()).hasSizeBetween(100, 4000 / 20 - 1);
+        assertThat(sample.keys().headSet(DocumentKey.fromBsonValue(new BsonString(""))))
+                .hasSizeBetween(30, 160);
     }
 
     @Test
