@@ -38,6 +38,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -210,6 +211,9 @@ final class ModelSource {
     double statisticsError = 1;
 
     int sampleCount;
+
+    /** The query for the last key of a range with more documents times out. */
+    int maxSortedKeyCount = Integer.MAX_VALUE;
 
     /** The estimate that a poll gives for each range. */
     long rangeDocumentCount = 5;
@@ -513,7 +517,11 @@ final class ModelSource {
                 .flatMap(stored -> stored.documents().keySet().stream())
                 .map(KEYS::get)
                 .filter(range.keys()::containsKey)
-                .max(DocumentKey::compareTo);
+                .collect(Collectors.collectingAndThen(
+                        Collectors.toList(),
+                        keys -> keys.size() > maxSortedKeyCount
+                                ? Optional.empty()
+                                : keys.stream().max(DocumentKey::compareTo)));
     }
 
     Chunk readChunk(PendingRange request, int maxDocumentCount) {

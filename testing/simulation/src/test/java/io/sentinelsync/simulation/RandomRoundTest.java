@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomRoundTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
     private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000) / 10;
-    private static final int SEEDS_PER_DEFECT = 200;
+    private static final int SEEDS_PER_DEFECT = 1000;
 
     @ParameterizedTest(name = "hasFeatureLevel6={0}")
     @ValueSource(booleans = {false, true})

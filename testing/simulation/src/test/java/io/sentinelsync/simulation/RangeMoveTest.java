@@ -28,7 +28,7 @@ class RangeMoveTest extends ScenarioTestBase {
     RangeMoveTest(long seed) {
         super(seed);
         source.rangeBoundaryProbability = 0;
-        source.rangeDocumentCount = 1_000_000;
+        source.rangeDocumentCount = 5000;
     }
 
     @BeforeEach

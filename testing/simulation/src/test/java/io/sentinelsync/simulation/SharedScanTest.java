@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans on several workers for several streams. The checker verifies every entry while they run. */
@@ -47,8 +48,11 @@ class SharedScanTest extends ScenarioTestBase {
         assertThat(simulation.workers).allMatch(worker -> !worker.reads.isEmpty());
     }
 
-    @Test
-    void keepsResnapshotsTogetherWhileOneLeaderPauses() {
+    /** The pause can cost a chunk on each channel, and moves add channels. */
+    @ParameterizedTest
+    @CsvSource({"false, 110", "true, 125"})
+    void keepsResnapshotsTogetherWhileOneLeaderPauses(boolean allowsMoves, int maxReadPercent) {
+        simulation.hasFeatureLevel7 = allowsMoves;
         source.rangeDocumentCount = 5000;
         source.splitLossProbability = 1;
         addStreams(1);
@@ -62,7 +66,7 @@ class SharedScanTest extends ScenarioTestBase {
         stream.getLeader().pauseLeader(Duration.ofSeconds(4));
 
         simulation.awaitConvergence();
-        assertThat(source.scannedCollections.size()).isBetween(DOCUMENT_COUNT, DOCUMENT_COUNT * 11 / 10);
+        assertThat(source.scannedCollections.size()).isBetween(DOCUMENT_COUNT, DOCUMENT_COUNT * maxReadPercent / 100);
     }
 
     @Test

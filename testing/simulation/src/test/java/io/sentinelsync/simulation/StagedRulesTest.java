@@ -98,7 +98,7 @@ class StagedRulesTest {
     @Test
     void movesRangeOfStagedScanOnlyToChannelsThatNoSnapshotUses() {
         source.rangeBoundaryProbability = 0;
-        source.rangeDocumentCount = 1_000_000;
+        source.rangeDocumentCount = 5000;
         simulation.workers.forEach(worker -> worker.readChannels.clear());
 
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);

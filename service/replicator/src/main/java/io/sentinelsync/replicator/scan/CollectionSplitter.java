@@ -2,11 +2,13 @@ package io.sentinelsync.replicator.scan;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
 import io.sentinelsync.replicator.scan.ScanMethods.SplitRequest;
 import io.sentinelsync.source.CollectionInfo;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.Source;
 import java.time.Duration;
@@ -59,8 +61,24 @@ public final class CollectionSplitter {
                         key,
                         unused -> new Split(
                                 request.documentCount(),
-                                source.splitKeyRanges(request.collection(), countRanges(request))));
+                                splitOffTail(
+                                        request.collection(),
+                                        source.splitKeyRanges(request.collection(), countRanges(request)))));
         return assignChannels(request, split.ranges());
+    }
+
+    /** Makes the last range start at a key near the collection's last one, so that a query for that one is cheap on any source. */
+    private List<KeyRange> splitOffTail(String collection, List<KeyRange> ranges) {
+        KeyRange last = ranges.get(ranges.size() - 1);
+        DocumentKey key =
+                ranges.size() == 1 ? null : source.sampleKeys(collection).keys().lower(last.end());
+        if (key == null || key.compareTo(last.start()) <= 0) {
+            return ranges;
+        }
+        return ImmutableList.<KeyRange>builder()
+                .addAll(ranges.subList(0, ranges.size() - 1))
+                .add(new KeyRange(last.start(), key), new KeyRange(key, last.end()))
+                .build();
     }
 
     private static int countRanges(SplitRequest request) {
@@ -71,12 +89,15 @@ public final class CollectionSplitter {
         return Math.floorMod(request.collection().hashCode(), ScanPlan.CHANNEL_COUNT);
     }
 
+    /** The last of several ranges has no estimate, so a stream reads its tail first. It also holds all ascending keys since a cached split. */
     private static List<PendingRange> assignChannels(SplitRequest request, List<KeyRange> ranges) {
         return IntStream.range(0, ranges.size())
                 .mapToObj(index -> new PendingRange(
                         request.collection(),
                         ranges.get(index),
-                        request.documentCount() / ranges.size(),
+                        index > 0 && index == ranges.size() - 1
+                                ? 0
+                                : request.documentCount() / Math.max(1, ranges.size() - 1),
                         (getFirstChannel(request) + index) % ScanPlan.CHANNEL_COUNT))
                 .toList();
     }

@@ -283,16 +283,26 @@ public final class ScanWorker {
                 environment.getExecutor());
     }
 
-    /** Reads the keys of {@code range} that follow its last one, or its first keys if the source names none. */
+    /** Reads the keys of {@code range} that follow {@link #findHighKey}, or its first keys if the source names none. */
     private CompletableFuture<Chunk> readTail(List<StreamId> streams, PendingRange range, int maxDocumentCount) {
         KeyRange keys = range.keys();
-        return source.findLastKey(range).thenCompose(lastKey -> {
+        return findHighKey(range).thenCompose(lastKey -> {
             DocumentKey start = lastKey.map(DocumentKey::getSuccessor)
                     .filter(keys::containsKey)
                     .orElse(keys.start());
             return source.readChunk(
                     streams, range.withKeys(new KeyRange(start, keys.end()), 0), maxDocumentCount, FilterMode.NONE);
         });
+    }
+
+    /** A source that sorts a range to find its last key fails for a large one. After a sampled key, the next attempt has a smaller range. */
+    private CompletableFuture<Optional<DocumentKey>> findHighKey(PendingRange range) {
+        return source.findLastKey(range)
+                .thenCompose(lastKey -> lastKey.isPresent()
+                        ? completedFuture(lastKey)
+                        : source.sampleKeys(range.collection())
+                                .thenApply(sample -> Optional.ofNullable(
+                                        sample.keys().lower(range.keys().end()))));
     }
 
     /**
