@@ -16,7 +16,7 @@ source:
   document_write_limit_per_s: 500
   retention_s: 13
   # 1.1 times the change events of the writers, edits and bumps, so a reader makes up 1 s of lag in 10 s.
-  connection_mb_s: 4.58
+  node_mb_s: 4.58
   snapshot_read_mb_s: 800
   empty_batch_token: false
 

@@ -26,7 +26,7 @@ public final class Instrumentation implements AutoCloseable {
     private final Path directory;
     private final boolean tracksWrites;
     private final boolean hasPartitions;
-    private final double sourceMbPerSecond;
+    private final Workload.Source source;
     private final Optional<Path> shimLibrary;
     private final Optional<PartitionProxy> proxy;
     private final Map<NodeId, FaultShim> shims = new ConcurrentHashMap<>();
@@ -42,8 +42,8 @@ public final class Instrumentation implements AutoCloseable {
                 tracksWrites || kinds.contains(ActionKind.SLOW_DISK) || kinds.contains(ActionKind.CLOCK_OFFSET);
         this.shimLibrary = needsShim ? tryCompileShim(directory) : Optional.empty();
         this.hasPartitions = kinds.contains(ActionKind.PARTITION);
-        this.sourceMbPerSecond = workload.source().connectionMbPerSecond();
-        this.proxy = hasPartitions || sourceMbPerSecond > 0 ? Optional.of(new PartitionProxy()) : Optional.empty();
+        this.source = workload.source();
+        this.proxy = hasPartitions || source.connectionMbPerSecond() > 0 || source.nodeMbPerSecond() > 0 ? Optional.of(new PartitionProxy()) : Optional.empty();
     }
 
     private static Optional<Path> tryCompileShim(Path directory) {
@@ -73,7 +73,7 @@ public final class Instrumentation implements AutoCloseable {
         if (hasPartitions) {
             getProxy().interposeNode(index, config);
         }
-        proxy.ifPresent(partitionProxy -> partitionProxy.interposeSource(config, sourceMbPerSecond));
+        proxy.ifPresent(partitionProxy -> partitionProxy.interposeSource(config, source.connectionMbPerSecond(), source.nodeMbPerSecond()));
     }
 
     Optional<FaultShim> findShim(NodeId node) {

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
+import io.sentinelsync.bench.tablet.RateLimit;
 import io.sentinelsync.bench.tablet.ReadGate;
 import io.sentinelsync.bench.workload.Action.Direction;
 import io.sentinelsync.bench.workload.Action.Peer;
@@ -19,22 +20,24 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.rpc.Transports;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Relays the traffic among local service nodes, and between them and the source. During a partition it holds bytes back
- * and keeps connections open, which is what TCP makes of dropped packets. It can also limit the rate of each
- * connection from the source. Thread-safe.
+ * and keeps connections open, which is what TCP makes of dropped packets. It can also limit the rate at which each
+ * connection or node receives from the source. Thread-safe.
  */
 final class PartitionProxy implements AutoCloseable {
     private record Flow(NodeId node, Peer peer, Direction direction) {}
 
-    /** Until when each direction of one connection is blocked, and its rate towards the client, or 0 if unlimited. */
-    private record Gates(LongSupplier toServer, LongSupplier toClient, double toClientMbPerSecond) {}
+    /** Until when each direction of one connection is blocked, and the limits of its rate towards the client. */
+    private record Gates(LongSupplier toServer, LongSupplier toClient, List<RateLimit> toClientLimits) {}
 
     private final EventLoopGroup eventLoops = Transports.createEventLoops("bench-proxy", 4);
     private final Map<Flow, Long> blockedUntilMicros = new ConcurrentHashMap<>();
@@ -51,24 +54,29 @@ final class PartitionProxy implements AutoCloseable {
                 advertised, listen, callerHost -> createServiceGates(nodesByHost.getOrDefault(callerHost, node), node));
     }
 
-    /** Relays a node's connections to the source, each of which receives {@code mbPerSecond} at most unless that is 0. */
-    void interposeSource(ObjectNode config, double mbPerSecond) {
+    /** Relays a node's connections to the source, each of which receives {@code connectionMbPerSecond} at most, and all {@code nodeMbPerSecond}. 0 is unlimited. */
+    void interposeSource(ObjectNode config, double connectionMbPerSecond, double nodeMbPerSecond) {
         var node = new NodeId(config.at("/node/id").asText());
         String uri = config.at("/source/uri").asText();
-        var sourceGates = new Gates(
+        List<RateLimit> nodeLimits = createLimits(nodeMbPerSecond);
+        Function<String, Gates> createGates = callerHost -> new Gates(
                 () -> getBlockEnd(node, Peer.SOURCE, Direction.OUTBOUND),
                 () -> getBlockEnd(node, Peer.SOURCE, Direction.INBOUND),
-                mbPerSecond);
+                Stream.concat(nodeLimits.stream(), createLimits(connectionMbPerSecond).stream()).toList());
         for (String host : new ConnectionString(uri).getHosts()) {
             var relay = new Address("127.0.0.1", FreePorts.allocatePort());
-            startRelay(relay, Address.parse(host), callerHost -> sourceGates);
+            startRelay(relay, Address.parse(host), createGates);
             uri = uri.replace(host, relay.toString());
         }
         config.withObjectProperty("source").put("uri", uri);
     }
 
+    private static List<RateLimit> createLimits(double mbPerSecond) {
+        return mbPerSecond > 0 ? List.of(new RateLimit(mbPerSecond)) : List.of();
+    }
+
     private Gates createServiceGates(NodeId caller, NodeId server) {
-        return new Gates(() -> getServiceBlockEnd(caller, server), () -> getServiceBlockEnd(server, caller), 0);
+        return new Gates(() -> getServiceBlockEnd(caller, server), () -> getServiceBlockEnd(server, caller), List.of());
     }
 
     private long getServiceBlockEnd(NodeId sender, NodeId receiver) {
@@ -94,9 +102,7 @@ final class PartitionProxy implements AutoCloseable {
             Gates gates = createGates.apply(((InetSocketAddress) client.remoteAddress()).getHostString());
             var clientGate = new ReadGate(gates.toServer());
             var serverGate = new ReadGate(gates.toClient());
-            if (gates.toClientMbPerSecond() > 0) {
-                serverGate.limitRate(gates.toClientMbPerSecond());
-            }
+            serverGate.limitRate(gates.toClientLimits());
             clientGate.setStopped(true);
             ChannelFuture connecting = new Bootstrap()
                     .group(client.eventLoop())

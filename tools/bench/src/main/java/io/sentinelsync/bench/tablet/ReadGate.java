@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.core.PeriodicTasks;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Stops reading from a socket during a partition, while the link is busy, or on request. */
 public final class ReadGate extends ChannelDuplexHandler {
-    /** A timer that is up to this late does not lower a limited rate. */
-    private static final long TIMER_SLACK_MICROS = 20_000;
-
     private final LongSupplier partitionEndMicros;
     private final Queue<ByteBuf> heldBuffers = new ArrayDeque<>(1);
     private IntConsumer onBytes = byteCount -> {};
@@ -38,10 +36,10 @@ public final class ReadGate extends ChannelDuplexHandler {
         pausedUntilMicros = timeMicros;
     }
 
-    /** Passes at most {@code mbPerSecond} from now on. It replaces the byte listener. */
-    public void limitRate(double mbPerSecond) {
-        setByteListener(byteCount -> pauseUntil(Math.max(pausedUntilMicros, EpochClock.getMicros() - TIMER_SLACK_MICROS)
-                + Math.round(byteCount / mbPerSecond)));
+    /** Keeps within all of {@code limits} from now on. It replaces the byte listener. */
+    public void limitRate(List<RateLimit> limits) {
+        setByteListener(byteCount ->
+                limits.forEach(limit -> pauseUntil(Math.max(pausedUntilMicros, limit.chargeBytes(byteCount)))));
     }
 
     public void setStopped(boolean stopped) {
