@@ -65,8 +65,11 @@ public final class SharedReadMethods {
 
     public record Positions(List<StreamPosition> positions) {}
 
-    /** With two, the spool can reply again while the successor of the first poll is in transit. */
-    static final int POLL_COUNT = 2;
+    /** With one for each read of a stream's window, the spool never has a read that it cannot answer for lack of a poll. */
+    static final int POLL_COUNT = SpoolCursor.WINDOW_SIZE;
+
+    /** A spool of feature level 6 returns any further poll at once. */
+    static final int LEVEL_6_POLL_COUNT = 2;
 
     static final RpcMethod<Poll, List<ReadResult>> POLL_READS = createPollMethod(1);
 

@@ -1,7 +1,5 @@
 package io.sentinelsync.ingest.protocol;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
@@ -28,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * the fetch interval unless many events are waiting. A read that is not at the live end runs by itself, and delays no other.
  */
 final class SharedReadServer {
-    /** Exceeds the time for which the second poll of an idle channel waits for its turn. */
-    private static final long POLL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    /** Exceeds the time for which the last poll of an idle channel waits for its turn. */
+    private static final long POLL_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
 
     /** By then, the sender has failed every read of the channel. */
     private static final long CHANNEL_TIMEOUT_NANOS = 2 * SpoolMethods.TIMEOUT.toNanos();

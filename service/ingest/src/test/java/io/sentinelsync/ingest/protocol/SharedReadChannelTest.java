@@ -23,12 +23,13 @@ class SharedReadChannelTest {
     private final List<Call> calls = new ArrayList<>();
     private long nowNanos;
     private long lastId;
+    private boolean hasFeatureLevel7 = true;
 
     private final SharedReadChannel channel = new SharedReadChannel(
             new NodeId("spool"),
             Reflection.newProxy(IngestEnvironment.class, (proxy, method, arguments) -> switch (method.getName()) {
                 case "getNanos" -> nowNanos;
-                case "hasFeatureLevel7" -> true;
+                case "hasFeatureLevel7" -> hasFeatureLevel7;
                 case "createReadId" -> ++lastId;
                 case "callNode" -> recordCall((Poll) arguments[2]);
                 default -> throw new AssertionError(method);
@@ -62,6 +63,18 @@ class SharedReadChannelTest {
         assertThat(later).isNotDone();
         assertThat(calls.get(calls.size() - 1).poll().channelId())
                 .isNotEqualTo(calls.get(0).poll().channelId());
+    }
+
+    @Test
+    void keepsOnePollInFlightForEachReadOfWindowFromLevel7() {
+        hasFeatureLevel7 = false;
+        sendRead();
+        assertThat(calls).hasSize(2);
+
+        hasFeatureLevel7 = true;
+        calls.get(0).results().complete(List.of());
+
+        assertThat(calls).filteredOn(call -> !call.results().isDone()).hasSize(SpoolCursor.WINDOW_SIZE);
     }
 
     private CompletableFuture<ReadResult> sendRead() {
