@@ -231,6 +231,44 @@ class IngestLivenessTest extends ScenarioTestBase {
         assertThat(spools.get(2).getStatus().problem()).isNull();
     }
 
+    /** The peers refuse copies until the stream has reported its position, so the spool never gets the events before that. */
+    @Test
+    void skipsEventsThatNoStreamNeedsAfterRestartOfReader() {
+        ModelSpool restarted = spools.get(0);
+        restarted.crashSpool();
+        writeFor(Duration.ofSeconds(15));
+        spools.forEach(spool -> spool.refusesCopies = true);
+        restarted.setLag(Duration.ofHours(1));
+        restarted.startSpool();
+        writeFor(Duration.ofSeconds(3));
+
+        spools.forEach(spool -> spool.refusesCopies = false);
+        writeFor(Duration.ofSeconds(8));
+
+        assertThat(restarted.getStatus().lagMillis()).isLessThan(5000);
+        restarted.setLag(Duration.ZERO);
+        assertAppliedEveryWriteOnce();
+    }
+
+    @Test
+    void keepsLaggingStandInWhileItIsFarAheadOfBothReaders() {
+        ModelSpool standIn = spools.get(2);
+        spools.get(0).crashSpool();
+        writeFor(Duration.ofSeconds(3));
+        raiseLag(spools, 12);
+        standIn.setLag(Duration.ofSeconds(6));
+        ModelSource.Cursor cursor = standIn.getCursor();
+        spools.get(0).startSpool();
+
+        writeFor(Duration.ofSeconds(10));
+
+        assertThat(cursor.isOpen()).isTrue();
+        assertThat(standIn.getStatus().lagMillis()).isLessThan(8000);
+        spools.subList(0, 2).forEach(spool -> spool.setLag(Duration.ofSeconds(6)));
+        writeFor(Duration.ofSeconds(10));
+        assertThat(standIn.getStatus().isReader()).isFalse();
+    }
+
     @Test
     void reportsLagOfReadersThatLagEqually() {
         raiseLag(spools, 20);

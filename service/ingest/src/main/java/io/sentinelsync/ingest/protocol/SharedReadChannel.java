@@ -81,7 +81,8 @@ final class SharedReadChannel {
     }
 
     private synchronized @Nullable Poll takePoll() {
-        int minPollCount = environment.hasFeatureLevel7() ? SharedReadMethods.POLL_COUNT : SharedReadMethods.LEVEL_6_POLL_COUNT;
+        int minPollCount =
+                environment.hasFeatureLevel7() ? SharedReadMethods.POLL_COUNT : SharedReadMethods.LEVEL_6_POLL_COUNT;
         if (deliveryCount > 0 || (unsentReads.isEmpty() && (pendingReads.isEmpty() || pollCount >= minPollCount))) {
             return null;
         }

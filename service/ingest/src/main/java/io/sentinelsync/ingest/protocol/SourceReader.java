@@ -54,6 +54,10 @@ public final class SourceReader {
     @GuardedBy("this")
     private long startCounter;
 
+    /** The next cursor opens after the spool's events from this counter on, even if a gap precedes them. 0 if it skips no gap. */
+    @GuardedBy("this")
+    private long skipCounter;
+
     @GuardedBy("this")
     private long currentEpoch;
 
@@ -108,9 +112,9 @@ public final class SourceReader {
 
     /**
      * Must be called periodically while the reader should run. A stopped reader continues the spool's events from {@code
-     * neededCounter}. With {@code skipsHeldEvents}, the reader reopens after the events that its spool has copied.
+     * neededCounter}. Unless {@code heldCounter} is 0, the reader reopens after the events that its spool holds from that counter on.
      */
-    synchronized void superviseCursor(CollectionFilter newCoverage, long neededCounter, boolean skipsHeldEvents) {
+    synchronized void superviseCursor(CollectionFilter newCoverage, long neededCounter, long heldCounter) {
         long nowNanos = environment.getNanos();
         if (coverage == null) {
             startCounter = Math.min(neededCounter, spool.getLastCounter()) - 1;
@@ -124,7 +128,8 @@ public final class SourceReader {
                 supervisor.closeCursor(nowNanos);
             }
         }
-        if (!newCoverage.equals(coverage) || (skipsHeldEvents && supervisor.isOpen())) {
+        skipCounter = heldCounter;
+        if (!newCoverage.equals(coverage) || (heldCounter > 0 && supervisor.isOpen())) {
             supervisor.closeCursor(nowNanos);
             coverage = newCoverage;
         }
@@ -204,8 +209,9 @@ public final class SourceReader {
             discardPosition();
         }
         ResumePoint resumePoint = getResumePoint();
-        if (resumePoint == null || spool.getHeldCounters().contains(getCounter())) {
-            ResumePoint held = spool.findResumePoint(resumePoint == null ? startCounter : getCounter());
+        long counter = Math.max(getCounter(), skipCounter);
+        if (resumePoint == null || spool.getHeldCounters().contains(counter)) {
+            ResumePoint held = spool.findResumePoint(resumePoint == null ? startCounter : counter);
             if (isOutdated(held)) {
                 held = spool.findResumePoint(environment.getEpoch().firstCounter());
             }

@@ -299,20 +299,32 @@ public final class SpoolNode implements AutoCloseable {
         CollectionFilter coverage = CollectionFilter.unite(streamFilters.values().stream()
                 .map(StreamFilter::getCollections)
                 .toList());
-        // A reader leaves a valid cursor only if its own spool holds every event from there to the head.
-        reader.superviseCursor(
-                coverage,
-                getNeededCounter(),
-                isOvertaken() && held.contains(counter) && !peers.isLagging(spool.findRangeEnd(counter)));
+        long neededCounter = getNeededCounter();
+        // A reader leaves a valid cursor only if its own spool holds every needed event from there to the head. The
+        // spool copies no earlier ones.
+        long firstKeptCounter = neededCounter <= peers.getHighestCounter() ? Math.max(counter, neededCounter) : counter;
+        boolean skipsEvents = isOvertaken()
+                && held.contains(firstKeptCounter)
+                && !peers.isLagging(spool.findRangeEnd(firstKeptCounter));
+        reader.superviseCursor(coverage, neededCounter, skipsEvents ? firstKeptCounter : 0);
     }
 
-    /** A lagging reader is live, so it gets no stand-in. But a stand-in that is current continues until it has caught up. */
+    /**
+     * A lagging reader is live, so it gets no stand-in. But a stand-in that is current continues until both have caught up, and one that lags
+     * continues while it is far ahead of both.
+     */
     private boolean isReaderNeeded(long readerCounter) {
         List<NodeId> spools = environment.listSpools();
         List<NodeId> preceding = spools.subList(0, Math.max(0, spools.indexOf(nodeId)));
         boolean isCurrent = readerCounter > 0 && !peers.isLagging(readerCounter);
         return peers.countPeers(preceding, isCurrent ? peers::isCurrent : PeerState::isLive)
-                < SpoolPlacement.READER_COUNT;
+                        < SpoolPlacement.READER_COUNT
+                || (readerCounter > 0
+                        && peers.countPeers(
+                                        preceding,
+                                        state ->
+                                                state.isLive() && !peers.isFarBehind(state.getCounter(), readerCounter))
+                                == 0);
     }
 
     /** Returns whether this node's reader lags while another does not. The spool then also copies events ahead of it. */

@@ -113,6 +113,11 @@ final class SpoolPeers {
         return getLagNanos(counter) >= MAX_LAG_NANOS;
     }
 
+    /** Returns whether {@code counter} would be lagging if {@code laterCounter} were the highest one. */
+    synchronized boolean isFarBehind(long counter, long laterCounter) {
+        return getLagNanos(counter) - getLagNanos(laterCounter) >= MAX_LAG_NANOS;
+    }
+
     boolean isCurrent(PeerState state) {
         return state.isLive() && !isLagging(state.getCounter());
     }

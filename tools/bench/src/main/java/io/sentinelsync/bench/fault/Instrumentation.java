@@ -43,7 +43,9 @@ public final class Instrumentation implements AutoCloseable {
         this.shimLibrary = needsShim ? tryCompileShim(directory) : Optional.empty();
         this.hasPartitions = kinds.contains(ActionKind.PARTITION);
         this.source = workload.source();
-        this.proxy = hasPartitions || source.connectionMbPerSecond() > 0 || source.nodeMbPerSecond() > 0 ? Optional.of(new PartitionProxy()) : Optional.empty();
+        this.proxy = hasPartitions || source.connectionMbPerSecond() > 0 || source.nodeMbPerSecond() > 0
+                ? Optional.of(new PartitionProxy())
+                : Optional.empty();
     }
 
     private static Optional<Path> tryCompileShim(Path directory) {
@@ -73,7 +75,8 @@ public final class Instrumentation implements AutoCloseable {
         if (hasPartitions) {
             getProxy().interposeNode(index, config);
         }
-        proxy.ifPresent(partitionProxy -> partitionProxy.interposeSource(config, source.connectionMbPerSecond(), source.nodeMbPerSecond()));
+        proxy.ifPresent(partitionProxy ->
+                partitionProxy.interposeSource(config, source.connectionMbPerSecond(), source.nodeMbPerSecond()));
     }
 
     Optional<FaultShim> findShim(NodeId node) {

@@ -62,7 +62,8 @@ final class PartitionProxy implements AutoCloseable {
         Function<String, Gates> createGates = callerHost -> new Gates(
                 () -> getBlockEnd(node, Peer.SOURCE, Direction.OUTBOUND),
                 () -> getBlockEnd(node, Peer.SOURCE, Direction.INBOUND),
-                Stream.concat(nodeLimits.stream(), createLimits(connectionMbPerSecond).stream()).toList());
+                Stream.concat(nodeLimits.stream(), createLimits(connectionMbPerSecond).stream())
+                        .toList());
         for (String host : new ConnectionString(uri).getHosts()) {
             var relay = new Address("127.0.0.1", FreePorts.allocatePort());
             startRelay(relay, Address.parse(host), createGates);

@@ -90,7 +90,12 @@ final class DataParser {
                 source.readField("empty_batch_token", YamlValue::asBoolean, false),
                 Math.round(readLimit(source, "large_event_bytes")),
                 readLimit(source, "large_event_mb_s"));
-        return new Source(nodeCount, replicaCount, behavior, readLimit(source, "connection_mb_s") * scaling.factor(), readLimit(source, "node_mb_s") * scaling.factor());
+        return new Source(
+                nodeCount,
+                replicaCount,
+                behavior,
+                readLimit(source, "connection_mb_s") * scaling.factor(),
+                readLimit(source, "node_mb_s") * scaling.factor());
     }
 
     /** Returns 0, which the simulator takes for unlimited, if the field is absent. */

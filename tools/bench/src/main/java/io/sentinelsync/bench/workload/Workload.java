@@ -39,7 +39,8 @@ public record Workload(
      * @param connectionMbPerSecond what each connection of a service node can receive from it, or 0 if unlimited
      * @param nodeMbPerSecond the same for all connections of a service node together
      */
-    public record Source(int nodes, int replicas, SourceBehavior behavior, double connectionMbPerSecond, double nodeMbPerSecond) {}
+    public record Source(
+            int nodes, int replicas, SourceBehavior behavior, double connectionMbPerSecond, double nodeMbPerSecond) {}
 
     /** The file's {@code topology}. */
     public record Population(int tablets, int regionCount, List<Double> regionWeights, RandomValue crewSize) {}

@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PartitionProxyTest {
     @ParameterizedTest
     @CsvSource({"1, 2, 0", "2, 0, 2"})
-    void deliversSourceBytesIntactAndNoFasterThanLimit(int connectionCount, double connectionMbPerSecond, double nodeMbPerSecond) throws IOException {
+    void deliversSourceBytesIntactAndNoFasterThanLimit(
+            int connectionCount, double connectionMbPerSecond, double nodeMbPerSecond) throws IOException {
         // The last buffer of each connection, of up to 64 KiB, is delivered before its time is charged.
         var payload = new byte[935_000 / connectionCount + 65_000];
         new Random(1).nextBytes(payload);
