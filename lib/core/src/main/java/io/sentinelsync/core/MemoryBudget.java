@@ -11,7 +11,7 @@ public enum MemoryBudget {
     REPLICATION(8, 192L << 20, 4.0 / 3),
     /** The row locations of recently written documents, for all streams of which the node is a member. */
     LOCATION_CACHE(32, 256L << 20, 1),
-    /** Events that the spool's disk has not taken yet. The read-ahead of a split cursor on MongoDB adds 9/16. */
+    /** Events that the spool's disk has not taken yet. The read-ahead of the reader's cursor adds up to 9/16. */
     SPOOL(17, 56L << 20, 25.0 / 16),
     /** Recent entries for feeds. The batches that a storage node receives and a gateway's windows take as much again. */
     FEEDS(16, Long.MAX_VALUE, 2),
