@@ -41,6 +41,20 @@ The three builds alternated, for 10 s after 15 s. Cores exclude the compiler and
 
 A gateway now receives a removed bucket's operations for up to a second longer. A gateway without a bucket of a stream sees a cutover request up to 55 ms later.
 
+### All three changes in a cluster
+
+An otherwise idle machine of 32 cores ran `workloads/failover.yaml` with `--scale-down --scale 0.05 --no-pinning --tls --warmup 30 --duration 20`, without faults, load balancer and writes of drawings, and with 200 manuals.
+Mobile sessions lasted 25 s instead of 300, so about 400 clients connected each second: **half of the peak's reconnections with a twentieth of its writes**. No run had a violation.
+The first pair waited for the host's cores.
+
+| | Before (2e165db9) | After (0a3f3a52) |
+|---|---|---|
+| Cores, with the compiler | 8.43; 7.90; 7.63 | 7.39; 7.10; 7.07 |
+| Confirmation p50, ms | 54; 43; 46 | 46; 46; 45 |
+| Confirmation p99, ms, from 304 samples | 118; 65; 74 | 70; 80; 70 |
+
+Traffic without reconnections, such as `workloads/peak.yaml`, gains only from the pacing of feeds without buckets. It was not measured.
+
 ## Not kept
 
 | Option | Gain | Why not |
