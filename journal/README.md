@@ -14,6 +14,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Fitting the adapter to the DocumentDB engine and to long oplog scans](source/documentdb-engine.md)
 - [The sentinel records generations of the metadata](source/metadata-generations.md)
 - [The filter and the parts of a MongoDB cursor](source/mongodb-cursor-filter.md)
+- [One cursor on several sockets](source/pipelined-cursor.md)
 - [Excluding early answers from read-time images](source/read-time-images.md)
 - [One round of reads before the bump](source/rounds.md)
 - [Sentinel writer and repair](source/sentinel-writer.md)
@@ -30,6 +31,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 - [Why a stream that had fallen behind stayed behind](replication/backlog-recovery.md)
 - [Bulk updates](replication/bulk-updates.md)
+- [A changeover between two distant bumps](replication/changeover-without-bumps.md)
 - [Feeds](replication/feeds.md)
 - [The limits of a first snapshot, and a run with 233 GB](replication/first-snapshot.md)
 - [Ingest: evidence instead of timers](replication/ingest-evidence.md)
@@ -69,6 +71,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Cluster identity, and checkpoint IDs after a loss](cluster/cluster-identity.md)
 - [Feature levels and the RPC greeting](cluster/feature-levels.md)
 - [Health from what clients experience](cluster/health-conditions.md)
+- [Leaders on overloaded nodes](cluster/leaders-under-overload.md)
 - [The log's stalls, and the `raft` stage of a busy stream](cluster/log-latency.md)
 - [A minimum feature level](cluster/minimum-feature-level.md)
 - [One mistyped command](cluster/operator-mistakes.md)
@@ -76,6 +79,8 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Messages, wake-ups and threads of the logs](cluster/raft-wake-ups.md)
 - [Which overrides of Ratis stay](cluster/ratis-overrides.md)
 - [The restart rule](cluster/restart-rule.md)
+- [The time from a restart of all nodes to the first client](cluster/restart-time.md)
+- [Head reads share the next log entry](cluster/shared-leadership-proofs.md)
 - [Nodes that are slower than their peers](cluster/slow-nodes.md)
 
 ### Gateways, clients and the load balancer
@@ -115,6 +120,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The baseline](measurements/baseline.md)
 - [A lost zone and a restart of all nodes, at a small scale](measurements/collapse-at-small-scale-0.7.md)
 - [The tail of a confirmation](measurements/confirmation-path.md)
+- [Copies and messages at the peak](measurements/copies-and-messages.md)
 - [What the fixes of 0.7 cost](measurements/cost-of-fixes-0.7.md)
 - [The cost of the path from an event to the disks](measurements/event-to-disk.md)
 - [Failures at the peak](measurements/failures-at-peak.md)
@@ -255,6 +261,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Large documents ended nodes with several stream shards](bugs/replication/bug-large-documents-exhaust-heap-with-shards.md)
 - [A backlog of large documents stopped confirmations on a slow link](bugs/replication/bug-large-replies-fill-slow-link.md)
 - [A fixed latency reduced every read of a scan to 32 documents](bugs/replication/bug-latency-shrinks-reads.md)
+- [Streams searched a large segment from its start for each block](bugs/replication/bug-linear-search-in-segment.md)
 - [A lower bound that no epoch reached stalled every stream](bugs/replication/bug-lower-bound-above-every-epoch.md)
 - [A paused or stalled stream kept a no-op entry for every connection](bugs/replication/bug-paused-stream-keeps-no-ops.md)
 - [After a start without a quorum, a restart of the source caused a re-snapshot](bugs/replication/bug-reconnection-without-quorum-deletes-spool.md)
@@ -337,6 +344,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [`node remove` never returned with the URL of the removed node](bugs/cluster/bug-node-remove-never-returns.md)
 - [Old disks lowered checkpoints](bugs/cluster/bug-old-disks-lower-checkpoints.md)
 - [A founder's old disk overrode the intact majority](bugs/cluster/bug-old-founder-overrides-majority.md)
+- [After a restart of all nodes, overloaded members keep replacing their leaders](bugs/cluster/bug-overloaded-members-replace-leaders.md)
 - [A node with a valid P-521 certificate did not start](bugs/cluster/bug-p521-certificate-refused.md)
 - [A pause used up a wiped founder's wait for its cluster](bugs/cluster/bug-pause-shortens-contact-wait.md)
 - [A stream's loss was decided from its placement instead of its voters](bugs/cluster/bug-placement-counted-as-voters.md)

@@ -1,5 +1,8 @@
 package io.sentinelsync.ingest.spool;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
@@ -18,12 +21,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The blocks of one segment on disk. Thread-safe. It keeps no index in memory: a search reads the blocks' summaries.
+ * The blocks of one segment on disk. Thread-safe. A search reads the blocks' summaries, from the nearest block of a sparse index on.
  * When a block is torn or damaged, the segment ends before it, and the spool copies the rest from a peer again.
  * Any other failure of a read changes nothing, and is thrown as SPOOL_UNAVAILABLE.
  */
 public final class SegmentFile {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
+
+    /** A segment cannot end between two bumps, so its size has no limit. The index takes about 25 bytes for each MiB of it. */
+    private static final int INDEX_INTERVAL_BYTES = 2 << 20;
 
     /** A block with all of its bytes, and the verified payload among them. */
     private record Content(Block block, Bytes data, Bytes payload) {
@@ -44,6 +50,9 @@ public final class SegmentFile {
 
     /** The predecessor of the block that was found last, from which a sequential reader's next search starts. */
     private volatile Block searchStart = Block.START;
+
+    /** Blocks that a search has passed, in the file's order. Replaced only under the monitor. */
+    private volatile List<Block> indexedBlocks = List.of(Block.START);
 
     @GuardedBy("this")
     private boolean isDeleted;
@@ -158,8 +167,7 @@ public final class SegmentFile {
 
     synchronized void deleteFile() {
         isDeleted = true;
-        lastBlock = Block.START;
-        searchStart = Block.START;
+        truncateAfter(Block.START);
         disk.deleteSegment(segmentId);
     }
 
@@ -184,10 +192,7 @@ public final class SegmentFile {
         if (!condition.test(lastBlock)) {
             return Optional.empty();
         }
-        Block previous = searchStart;
-        if (condition.test(previous)) {
-            previous = Block.START;
-        }
+        Block previous = findSearchStart(condition);
         try {
             while (previous.getEndOffset() < getSize()) {
                 long offset = previous.getEndOffset();
@@ -196,6 +201,9 @@ public final class SegmentFile {
                     return Optional.of(new Location(previous, block));
                 }
                 previous = block;
+                if (isDueForIndex(block)) {
+                    addToIndex(block);
+                }
             }
         } catch (UncheckedIOException | ServiceException e) {
             discardBlocksAfter(previous, e);
@@ -203,13 +211,41 @@ public final class SegmentFile {
         return Optional.empty();
     }
 
+    /** Returns the last known block that precedes those which satisfy {@code condition}. */
+    private Block findSearchStart(Predicate<Block> condition) {
+        Block indexed = Iterables.find(Lists.reverse(indexedBlocks), block -> !condition.test(block), Block.START);
+        Block recent = searchStart;
+        return recent.offset() > indexed.offset() && !condition.test(recent) ? recent : indexed;
+    }
+
+    private boolean isDueForIndex(Block block) {
+        return block.offset() >= Iterables.getLast(indexedBlocks).offset() + INDEX_INTERVAL_BYTES;
+    }
+
+    private synchronized void addToIndex(Block block) {
+        if (isDueForIndex(block) && block.getEndOffset() <= getSize()) {
+            indexedBlocks = ImmutableList.<Block>builder()
+                    .addAll(indexedBlocks)
+                    .add(block)
+                    .build();
+        }
+    }
+
+    @GuardedBy("this")
+    private void truncateAfter(Block intact) {
+        lastBlock = intact;
+        searchStart = Block.START;
+        indexedBlocks = indexedBlocks.stream()
+                .takeWhile(block -> block.offset() <= intact.offset())
+                .toList();
+    }
+
     private synchronized void discardBlocksAfter(Block intact, RuntimeException cause) {
         if (cause instanceof UncheckedIOException && !(cause.getCause() instanceof EOFException)) {
             throw new ServiceException(SpoolError.SPOOL_UNAVAILABLE, String.valueOf(cause.getMessage()), cause);
         }
         if (intact.getEndOffset() < getSize()) {
-            lastBlock = intact;
-            searchStart = Block.START;
+            truncateAfter(intact);
             LOG.warn(
                     "{}: The spool's segmentId={} is unreadable from offset={} on. Streams read those events elsewhere. {}",
                     SpoolError.SPOOL_DAMAGED,
