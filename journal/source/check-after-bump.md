@@ -33,5 +33,4 @@ With further inserts in their place it fails too, for a cause that was not exami
 | Exempt it only if the insert follows the listing of the collection | A check would then notice that rename. But these documents are inserted before any listing, because the insert creates the collection |
 | Publish after a timeout | It publishes the same unverified checkpoints, only later |
 
-**Not built.** The round before a bump also follows the previous acknowledged bump. If its report named that bump, a busy stream would need no round of its own: the report would only have to raise
-`Sequencer.markChecked`. That needs a feature level. `TruncationDetector` now finds only removals that spare the reference key.
+**Since then,** [the writer adds the round itself](follow-up-rounds.md), which removes the second delivery and the round before the bump. `TruncationDetector` now finds only removals that spare the reference key.

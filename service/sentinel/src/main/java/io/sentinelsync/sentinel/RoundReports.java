@@ -3,7 +3,6 @@ package io.sentinelsync.sentinel;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.source.ChangeEvent;
-import io.sentinelsync.source.RoundResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +29,7 @@ public final class RoundReports {
     private final BiConsumer<Duration, Runnable> scheduler;
 
     @GuardedBy("this")
-    private final Map<Long, RoundResult> resultsByNonce = new LinkedHashMap<>();
+    private final Map<Long, RoundReport> reportsByNonce = new LinkedHashMap<>();
 
     @GuardedBy("this")
     private final Map<Long, CompletableFuture<Boolean>> waitsByCounter = new HashMap<>();
@@ -54,9 +53,9 @@ public final class RoundReports {
     public void addReport(RoundReport report) {
         List<CompletableFuture<Boolean>> ended = new ArrayList<>();
         synchronized (this) {
-            resultsByNonce.put(report.nonce(), report.result());
-            if (resultsByNonce.size() > MAX_REPORT_COUNT) {
-                resultsByNonce.remove(resultsByNonce.keySet().iterator().next());
+            reportsByNonce.put(report.nonce(), report);
+            if (reportsByNonce.size() > MAX_REPORT_COUNT) {
+                reportsByNonce.remove(reportsByNonce.keySet().iterator().next());
             }
             lastCounter = report.counter();
             expectsReports = true;
@@ -65,9 +64,9 @@ public final class RoundReports {
         ended.forEach(wait -> wait.complete(true));
     }
 
-    /** Returns an empty result unless the report of the bump with {@code nonce} has arrived. */
-    public synchronized RoundResult findResult(long nonce) {
-        return resultsByNonce.getOrDefault(nonce, RoundResult.EMPTY);
+    /** Returns {@link RoundReport#MISSING} unless the report of the bump with {@code nonce} has arrived. */
+    public synchronized RoundReport findReport(long nonce) {
+        return reportsByNonce.getOrDefault(nonce, RoundReport.MISSING);
     }
 
     /** Completes when no further report is due for {@code events}, and never with a failure. */
@@ -85,7 +84,7 @@ public final class RoundReports {
     }
 
     private synchronized CompletableFuture<?> awaitReport(SentinelDocument bump) {
-        if (bump.counter() <= lastCounter || resultsByNonce.containsKey(bump.nonce())) {
+        if (bump.counter() <= lastCounter || reportsByNonce.containsKey(bump.nonce())) {
             return CompletableFuture.allOf();
         }
         return waitsByCounter.computeIfAbsent(bump.counter(), counter -> {

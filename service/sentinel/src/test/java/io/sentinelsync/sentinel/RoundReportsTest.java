@@ -22,15 +22,15 @@ class RoundReportsTest {
         CompletableFuture<?> first = awaitBump(5);
         CompletableFuture<?> second = awaitBump(7);
 
-        reports.addReport(new RoundReport(6, 60, HELD));
+        reports.addReport(new RoundReport(6, 60, HELD, RoundOrder.BEFORE_BUMP));
         assertThat(first).isCompleted();
-        assertThat(reports.findResult(50)).isEqualTo(RoundResult.EMPTY);
+        assertThat(reports.findReport(50).result()).isEqualTo(RoundResult.EMPTY);
         assertThat(second).isNotDone();
         assertThat(awaitBump(4)).isCompleted();
 
-        reports.addReport(new RoundReport(7, 70, HELD));
+        reports.addReport(new RoundReport(7, 70, HELD, RoundOrder.BEFORE_BUMP));
         assertThat(second).isCompleted();
-        assertThat(reports.findResult(70)).isEqualTo(HELD);
+        assertThat(reports.findReport(70).result()).isEqualTo(HELD);
     }
 
     @Test
@@ -43,7 +43,7 @@ class RoundReportsTest {
 
         assertThat(wait).isCompleted();
         assertThat(awaitBump(6)).isCompleted();
-        reports.addReport(new RoundReport(6, 60, HELD));
+        reports.addReport(new RoundReport(6, 60, HELD, RoundOrder.BEFORE_BUMP));
         assertThat(awaitBump(7)).isNotDone();
     }
 

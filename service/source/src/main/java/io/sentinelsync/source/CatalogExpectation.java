@@ -58,7 +58,7 @@ public final class CatalogExpectation {
     }
 
     /** Returns whether the filter can select a collection beyond those of {@link #getIdentities}. */
-    boolean allowsNewCollection() {
+    public boolean allowsNewCollection() {
         return filter.canSelectOtherThan(identities::containsKey);
     }
 

@@ -222,6 +222,7 @@ class CheckedCheckpointTest {
     }
 
     private void bumpBetweenRenameAndItsUndoing(boolean isReversed, Consumer<String> recordChange) {
+        simulation.waitForGapBetweenKeepalives();
         ModelSource.Commit earlier = source.getLastCommit();
         String collection = isReversed ? PARTS : INBOX;
         if (isReversed) {

@@ -12,6 +12,8 @@ enum Defect {
     UNSOUND_EXPECTATION_IS_ACCEPTED,
     /** A round reads the source as of the start of the previous one, so no check follows the bump between them. */
     CHECK_PRECEDES_BUMP,
+    /** A report names the bump before its own, even if that was not acknowledged before the round started. */
+    REPORT_NAMES_BUMP_DURING_ROUND,
     DAMAGE_IS_CONFIRMED_BY_STALE_READ,
     HEAD_IS_READ_FROM_FOLLOWER,
     GATEWAY_IGNORES_HOLD,

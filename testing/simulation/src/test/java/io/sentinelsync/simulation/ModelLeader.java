@@ -447,13 +447,18 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
-    public RoundResult findRoundResult(long bumpNonce) {
-        RoundResult result = roundReports.findResult(bumpNonce);
+    public RoundReport findRoundReport(long bumpNonce) {
+        RoundReport report = roundReports.findReport(bumpNonce);
         // The defect makes a report that lists any expectation of this leader appear to list the current one.
         return simulation.defect == Defect.UNSOUND_EXPECTATION_IS_ACCEPTED
-                        && !Collections.disjoint(registeredHashes, result.heldHashes())
-                ? new RoundResult(ContiguousSet.closed(Long.MIN_VALUE, Long.MAX_VALUE), Set.of())
-                : result;
+                        && !Collections.disjoint(
+                                registeredHashes, report.result().heldHashes())
+                ? new RoundReport(
+                        report.counter(),
+                        report.nonce(),
+                        new RoundResult(ContiguousSet.closed(Long.MIN_VALUE, Long.MAX_VALUE), Set.of()),
+                        report.order())
+                : report;
     }
 
     void receiveReport(NodeId recipient, RoundReport report) {

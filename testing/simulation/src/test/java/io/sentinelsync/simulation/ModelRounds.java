@@ -13,6 +13,7 @@ import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
@@ -31,6 +32,9 @@ final class ModelRounds {
     /** Runs when a round's key queries have ended, before its bump. */
     Runnable afterRound = () -> {};
 
+    /** Sends the reply of a read. A test replaces it to delay that reply. */
+    Executor replySender;
+
     int roundCount;
 
     private ModelSource.Commit previousStartState;
@@ -39,6 +43,7 @@ final class ModelRounds {
         this.simulation = simulation;
         loop = simulation.loop;
         source = simulation.source;
+        replySender = loop::sendMessage;
     }
 
     CompletableFuture<Round> startRound(RoundRequest request) {
@@ -127,7 +132,7 @@ final class ModelRounds {
                     source.beforeCheck.run();
                     source.checkAvailable();
                     T value = read.apply(staleState != null ? staleState : source.getLastCommit());
-                    loop.sendMessage(() -> reply.complete(value));
+                    replySender.execute(() -> reply.complete(value));
                 } catch (SourceException e) {
                     loop.sendMessage(() -> reply.completeExceptionally(e));
                 }

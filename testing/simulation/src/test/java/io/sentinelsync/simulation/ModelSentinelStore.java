@@ -44,12 +44,16 @@ final class ModelSentinelStore implements SentinelStore {
     /** Sends a bump that follows a round. A test replaces it to delay that bump. */
     Executor checkedBumpSender;
 
+    /** Sends a bump without a round. */
+    Executor uncheckedBumpSender;
+
     ModelSentinelStore(Simulation simulation) {
         this.simulation = simulation;
         loop = simulation.loop;
         source = simulation.source;
         repairSender = loop::sendMessage;
         checkedBumpSender = loop::sendMessage;
+        uncheckedBumpSender = loop::sendMessage;
         rounds = new ModelRounds(simulation);
     }
 
@@ -111,7 +115,7 @@ final class ModelSentinelStore implements SentinelStore {
         }
         try {
             return round == null
-                    ? writeSource(loop::sendMessage, () -> applyBump(epoch, minCounter, ceiling, fields))
+                    ? writeSource(uncheckedBumpSender, () -> applyBump(epoch, minCounter, ceiling, fields))
                     : writeSource(checkedBumpSender, () -> {
                         rounds.checkConnection(round);
                         return applyBump(epoch, minCounter, ceiling, fields);

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundOrder;
+import io.sentinelsync.sentinel.RoundReport;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.protocol.BumpScheduler;
 import io.sentinelsync.sentinel.protocol.RoundScheduler;
@@ -23,7 +26,8 @@ final class ModelSentinelWriter {
     private final EventLoop loop;
     private final BumpScheduler scheduler =
             new BumpScheduler(Duration.ofSeconds(1).dividedBy(300), 64);
-    private final RoundScheduler rounds = new RoundScheduler(scheduler);
+    private final RoundScheduler rounds;
+    private SentinelId previousBump;
     private SimulatedUpdater updater;
     private boolean hasPreviousBumpFailed;
 
@@ -31,6 +35,10 @@ final class ModelSentinelWriter {
         this.simulation = simulation;
         loop = simulation.loop;
         store = new ModelSentinelStore(simulation);
+        rounds = new RoundScheduler(
+                scheduler,
+                () -> simulation.hasFeatureLevel6 && simulation.hasFeatureLevel7,
+                store::getConnectionGeneration);
         metadata = simulation.metadata.createCopy();
         restartWriter();
         probeSource();
@@ -70,7 +78,7 @@ final class ModelSentinelWriter {
             // A task of the loop, unlike a callback, reports its exception.
             store.startRound(started.request())
                     .whenComplete((round, failure) -> loop.scheduleTask(Duration.ZERO, () -> {
-                        rounds.finishRound(started, requireNonNull(round, String.valueOf(failure)));
+                        rounds.finishRound(started, requireNonNull(round, String.valueOf(failure)), loop.getNanos());
                         startBumpIfDue();
                     }));
         }
@@ -89,21 +97,33 @@ final class ModelSentinelWriter {
     }
 
     private void attemptBump(RoundScheduler.Bump bump) {
+        // A restart can replace the updater during the write.
+        SimulatedUpdater ownUpdater = updater;
         boolean isAcknowledged;
         try {
-            isAcknowledged = updater.writeBump(bump.stamps(), bump.round());
+            isAcknowledged = ownUpdater.writeBump(bump.stamps(), bump.round());
         } catch (ServiceException e) {
             isAcknowledged = false;
         }
         if (isAcknowledged) {
+            SentinelId previous = previousBump;
+            previousBump = ownUpdater.getLastBump().id();
             Futures.onSuccess(
-                    updater.getLastReport(),
-                    report -> bump.recipients().forEach(node -> simulation.sendReport(node, report)));
+                    rounds.completeBump(bump, ownUpdater.getLastBump(), loop.getNanos()),
+                    report -> bump.recipients()
+                            .forEach(node -> simulation.sendReport(node, applyDefect(report, previous))));
             completeBump(bump.stamps());
         } else {
             loop.scheduleTask(hasPreviousBumpFailed ? RETRY_DELAY : Duration.ZERO, this::failBump);
         }
         hasPreviousBumpFailed = !isAcknowledged;
+    }
+
+    private RoundReport applyDefect(RoundReport report, SentinelId previous) {
+        RoundOrder order = report.order();
+        return simulation.defect == Defect.REPORT_NAMES_BUMP_DURING_ROUND
+                ? report.withOrder(new RoundOrder(previous, order.lateRuleSets(), order.followUpHashes()))
+                : report;
     }
 
     private void completeBump(List<Stamp> stamps) {

@@ -22,31 +22,38 @@ class RandomRoundTest {
     private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000) / 10;
     private static final int SEEDS_PER_DEFECT = 1000;
 
-    @ParameterizedTest(name = "hasFeatureLevel6={0}")
-    @ValueSource(booleans = {false, true})
-    void answersNoRequestEarly(boolean hasFeatureLevel6) {
+    @ParameterizedTest(name = "featureLevel={0}")
+    @ValueSource(ints = {5, 6, 7})
+    void answersNoRequestEarly(int featureLevel) {
         assertThat(findFailures(
                                 LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                                         .parallel(),
                                 Defect.NONE,
-                                hasFeatureLevel6)
+                                featureLevel)
                         .toList())
                 .isEmpty();
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"CHECK_PRECEDES_BUMP", "ROUND_IS_NOT_ORDERED", "UNSOUND_EXPECTATION_IS_ACCEPTED"})
+    @EnumSource(
+            names = {
+                "CHECK_PRECEDES_BUMP",
+                "REPORT_NAMES_BUMP_DURING_ROUND",
+                "ROUND_IS_NOT_ORDERED",
+                "UNSOUND_EXPECTATION_IS_ACCEPTED"
+            })
     void findsIntroducedDefect(Defect defect) {
-        assertThat(findFailures(LongStream.rangeClosed(1, SEEDS_PER_DEFECT), defect, true)
+        assertThat(findFailures(LongStream.rangeClosed(1, SEEDS_PER_DEFECT), defect, 7)
                         .filter(failure -> failure.matches("seed=.*P2: .*"))
                         .findFirst())
                 .isPresent();
     }
 
-    private static Stream<String> findFailures(LongStream seeds, Defect defect, boolean hasFeatureLevel6) {
+    private static Stream<String> findFailures(LongStream seeds, Defect defect, int featureLevel) {
         return seeds.mapToObj(seed -> {
                     var simulation = new Simulation(seed, defect);
-                    simulation.hasFeatureLevel6 = hasFeatureLevel6;
+                    simulation.hasFeatureLevel6 = featureLevel >= 6;
+                    simulation.hasFeatureLevel7 = featureLevel >= 7;
                     Throwable failure = catchThrowable(new Bursts(simulation)::runBursts);
                     simulation.loop.coroutines.cancelCoroutines();
                     return failure == null ? null : "seed=%d: %s".formatted(seed, failure);

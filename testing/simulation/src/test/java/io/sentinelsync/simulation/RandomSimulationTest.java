@@ -55,7 +55,11 @@ class RandomSimulationTest {
             Defect.SPOOL_KEEPS_FIRST_RULES, "P5: .* has no cause",
             // A repeated insert starts a rescan, during which ChangeCountChecker skips its comparison.
             Defect.EVENT_APPLIED_TWICE, "P5: .* has no cause",
+            Defect.CHANGEOVER_IS_NOT_VERIFIED, "P5: .* has no cause",
+            // If the shards switch at the same checkpoint, clients only never see the new revision.
+            Defect.COMMON_CHECKPOINT_IGNORES_REVISION, "(?s)Liveness: .*",
             // The worker's rows can be in a bucket whose rules do not select them.
+            Defect.WORKER_USES_RULES_OF_FIRST_STREAM, "I11: .*",
             Defect.WORKER_KEEPS_FIRST_RULES, "I11: .*");
 
     private record Failure(long seed, Throwable cause) {}
@@ -173,6 +177,7 @@ class RandomSimulationTest {
                 "RECOVERY_IGNORES_SIBLING_CHECKPOINT",
                 "RECOVERY_KEEPS_EARLIER_RECORDS",
                 "FIRST_SHARD_ANSWERS_ALONE",
+                "REPORT_NAMES_BUMP_DURING_ROUND",
                 "ROUND_IS_NOT_ORDERED",
                 "ROUND_SURVIVES_RECONNECTION",
                 "UNSOUND_EXPECTATION_IS_ACCEPTED"

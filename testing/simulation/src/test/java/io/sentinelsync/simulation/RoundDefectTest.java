@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the interleavings of {@link RoundTest} end in a checkpoint that the source never had if one of the rounds' rules is removed. */
@@ -32,16 +33,36 @@ class RoundDefectTest {
                 test -> test.answersAfterOutIfRestoreUndoesInsertThatRoundHasRead(true));
     }
 
+    @Test
+    void detectsReportOfBumpThatWasAcknowledgedDuringRound() {
+        assertViolation(seed -> {
+            var test = new FollowUpTest(seed);
+            test.startStream();
+            return runScenario(
+                    test.simulation,
+                    Defect.REPORT_NAMES_BUMP_DURING_ROUND,
+                    test::publishesNoOutThatPrecedesBumpDuringRound);
+        });
+    }
+
     private static void assertWrongCheckpoint(Defect defect, Consumer<RoundTest> scenario) {
-        assertThat(ScenarioTestBase.listSeeds().mapToObj(seed -> {
-                    var test = new RoundTest(seed);
-                    test.completeFirstSnapshot();
-                    test.createParts();
-                    test.simulation.defect = defect;
-                    Throwable failure = catchThrowable(() -> scenario.accept(test));
-                    test.loop.coroutines.cancelCoroutines();
-                    return failure;
-                }))
+        assertViolation(seed -> {
+            var test = new RoundTest(seed);
+            test.completeFirstSnapshot();
+            test.createParts();
+            return runScenario(test.simulation, defect, () -> scenario.accept(test));
+        });
+    }
+
+    private static Throwable runScenario(Simulation simulation, Defect defect, Runnable scenario) {
+        simulation.defect = defect;
+        Throwable failure = catchThrowable(scenario::run);
+        simulation.loop.coroutines.cancelCoroutines();
+        return failure;
+    }
+
+    private static void assertViolation(LongFunction<Throwable> runSeed) {
+        assertThat(ScenarioTestBase.listSeeds().mapToObj(runSeed))
                 .anySatisfy(failure -> assertThat(failure)
                         .isInstanceOf(PromiseChecker.Violation.class)
                         .hasMessageStartingWith("P2"));

@@ -140,6 +140,7 @@ class RoundTest extends ScenarioTestBase {
 
     @Test
     void answersNoRequestOfStandbyWithEarlierRoundOfSlowBump() {
+        simulation.waitForGapBetweenKeepalives();
         List<Runnable> slowBumps = new ArrayList<>();
         writerStore.checkedBumpSender = slowBumps::add;
         stream.requestCheckpoint();

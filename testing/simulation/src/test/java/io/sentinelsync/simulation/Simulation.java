@@ -169,6 +169,17 @@ final class Simulation {
         return workers.get(0);
     }
 
+    /** Returns 100 ms after the last bump of a keepalive, so that none interleaves with the next steps of a scenario. */
+    void waitForGapBetweenKeepalives() {
+        ModelSource.Commit start = source.getLastCommit();
+        runUntil(() -> !source.getLastCommit().equals(start));
+        ModelSource.Commit last;
+        do {
+            last = source.getLastCommit();
+            loop.runFor(Duration.ofMillis(100));
+        } while (!source.getLastCommit().equals(last));
+    }
+
     boolean drawMessageFault() {
         return loop.drawChance(messageFaultProbability);
     }

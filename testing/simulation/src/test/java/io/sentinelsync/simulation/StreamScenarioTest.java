@@ -127,6 +127,8 @@ class StreamScenarioTest extends ScenarioTestBase {
 
     @Test
     void resnapshotsWhenOpenCursorOmitsEvents() {
+        // With an outstanding barrier, the leader would reopen the silent cursor after the pause, and miss nothing.
+        simulation.waitForGapBetweenKeepalives();
         stream.getLeader().pauseLeader(Duration.ofSeconds(5));
         for (int id = 0; id < 3; id++) {
             source.deleteDocument(ORDERS, id);

@@ -66,6 +66,8 @@ class TruncationDuringScanTest extends ScenarioTestBase {
 
         replaceOrders(DOCUMENT_COUNT - 1, 10);
 
+        // The scan can start before the entry that begins the snapshot has committed.
+        simulation.runUntil(() -> stream.getProgress().state() != StreamState.STREAMING);
         simulation.runUntil(() -> stream.getProgress().state() == StreamState.STREAMING);
         assertThat(stream.checker.hasConverged())
                 .as("the snapshot's checkpoint equals the source")

@@ -31,11 +31,11 @@ import io.sentinelsync.replicator.protocol.StreamHealth;
 import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.scan.ScanClient;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.RoundReports;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.stream.ObservedRequest;
 import java.security.SecureRandom;
 import java.util.List;
@@ -246,12 +246,12 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
-    public RoundResult findRoundResult(long bumpNonce) {
-        RoundResult result = getRoundReports().findResult(bumpNonce);
-        if (!result.heldHashes().isEmpty()) {
+    public RoundReport findRoundReport(long bumpNonce) {
+        RoundReport report = getRoundReports().findReport(bumpNonce);
+        if (!report.result().heldHashes().isEmpty()) {
             roundResults.increment();
         }
-        return result;
+        return report;
     }
 
     RoundReports getRoundReports() {

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * same outcome then shows a removal without an event.
  *
  * <p>A check also covers the sentinel events that the stream has yet to receive, through the sentinel that it read first. A lagging stream therefore
- * checks in advance, so that a checkpoint does not wait for the lag twice.
+ * checks in advance, so that a checkpoint does not wait for the lag twice, unless the rounds that arrive with the bumps cover it.
  */
 final class AnswerGate {
     private final IndexOverlay index;
@@ -88,6 +88,9 @@ final class AnswerGate {
 
     /** The checkpoint counter of the sentinel that the previous poll read. */
     private long polledCounter;
+
+    /** The last sentinel event before the previous poll's reply. */
+    private long counterAtPoll;
 
     private boolean isAdvanceCheckDue;
     private long lastCheckId;
@@ -158,7 +161,9 @@ final class AnswerGate {
 
     /** Reports a poll that found no replaced collection. A check whose listing it contradicts is repeated. */
     void observePoll(ParsedSentinel sentinel) {
-        isAdvanceCheckDue = polledCounter > sequencer.getHighestCounter() && ranges.getCount() == 0;
+        boolean hasSharedRounds = rounds.getFollowedCounter() > counterAtPoll;
+        counterAtPoll = sequencer.getHighestCounter();
+        isAdvanceCheckDue = polledCounter > counterAtPoll && ranges.getCount() == 0 && !hasSharedRounds;
         polledCounter = readCheckpointCounter(sentinel);
         if (check != null && needsPoll(check)) {
             check = null;
@@ -168,7 +173,7 @@ final class AnswerGate {
     }
 
     /** Returns whether the round before {@code sentinel} has found a dropped or replaced collection. */
-    boolean observeSentinel(SentinelDocument sentinel) {
+    boolean observeSentinel(SentinelDocument sentinel, long nowNanos) {
         for (Stamp.Barrier barrier : sentinel.barriers()) {
             confirmedCheckId = Math.max(confirmedCheckId, checkIdsByBarrier.getOrDefault(barrier, 0L));
         }
@@ -187,7 +192,7 @@ final class AnswerGate {
         if (ranges.getCount() > 0 || effects.getCollectionFilter().canSelectOtherThan(catalog::hasIdentity)) {
             sequencer.markCollectionsUnlisted();
         }
-        return rounds.observeSentinel(sentinel);
+        return rounds.observeSentinel(sentinel, nowNanos);
     }
 
     /** Repeats the checks that no barrier has confirmed, because a restore can undo the insert of a key that they found. */

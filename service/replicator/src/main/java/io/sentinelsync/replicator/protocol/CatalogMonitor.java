@@ -254,7 +254,7 @@ final class CatalogMonitor {
     }
 
     void observeSentinel(SentinelDocument sentinel, long nowNanos) {
-        if (answers.observeSentinel(sentinel) && !isReplacementSuspected) {
+        if (answers.observeSentinel(sentinel, nowNanos) && !isReplacementSuspected) {
             isReplacementSuspected = true;
             // The listing of the poll in progress can precede that of the round.
             pendingPoll = null;

@@ -391,6 +391,10 @@ final class Sequencer {
         return entry;
     }
 
+    String getRuleSet() {
+        return ruleSet;
+    }
+
     StreamState getState() {
         return state;
     }

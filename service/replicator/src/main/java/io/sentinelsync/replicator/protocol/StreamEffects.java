@@ -5,11 +5,11 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.ingest.spool.ResumePoint;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogExpectation;
 import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.DocumentKey;
-import io.sentinelsync.source.RoundResult;
 import io.sentinelsync.stream.ObservedRequest;
 import java.util.Map;
 import java.util.Set;
@@ -54,8 +54,8 @@ public interface StreamEffects {
     /** Sends the stream's expectation to the sentinel writer. Needs feature level 6. */
     void registerExpectation(CatalogExpectation expectation);
 
-    /** Returns what the writer has reported of the round of the bump with {@code bumpNonce}, or an empty result. */
-    RoundResult findRoundResult(long bumpNonce);
+    /** Returns what the writer has reported of the round of the bump with {@code bumpNonce}, or {@link RoundReport#MISSING}. */
+    RoundReport findRoundReport(long bumpNonce);
 
     /** Requests a bump that carries {@code nonce} and follows a round for the registered expectation. */
     void requestRound(long nonce);

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Merges stamps into bumps: pending -> in flight -> written, or back to pending after a failure. One bump is in flight
@@ -29,7 +30,8 @@ public final class BumpScheduler {
     private Map<Stamp, Long> inFlight = new LinkedHashMap<>();
     private long lastSequence;
     private long maxRequestSequence = Long.MAX_VALUE;
-    private boolean holdsBarriers;
+    private Predicate<Stamp> needsRound = stamp -> false;
+    private OptionalLong deferralEndNanos = OptionalLong.empty();
     private boolean hasLastBumpFailed;
     private OptionalLong lastStartNanos = OptionalLong.empty();
 
@@ -56,18 +58,27 @@ public final class BumpScheduler {
         return pending.size();
     }
 
-    long getLastSequence() {
+    public long getLastSequence() {
         return lastSequence;
     }
 
-    /** Keeps the checkpoint requests with a higher sequence number out of all bumps, until the next call. */
+    /** Keeps the stamps that need a round and have a higher sequence number out of all bumps, until the next call. */
     void holdRequestsAfter(long sequence) {
         maxRequestSequence = sequence;
     }
 
-    /** From now on, the methods about checkpoint requests apply to barriers too. */
-    void holdBarriers() {
-        holdsBarriers = true;
+    /** Selects the stamps to which {@link #holdRequestsAfter} and {@link #hasRequestsAfter} apply. */
+    void setRoundCondition(Predicate<Stamp> condition) {
+        needsRound = condition;
+    }
+
+    /** Starts no bump before {@code endNanos}. An empty value ends the deferral. */
+    void setDeferral(OptionalLong endNanos) {
+        deferralEndNanos = endNanos;
+    }
+
+    boolean hasBumpInFlight() {
+        return !inFlight.isEmpty();
     }
 
     long getMinIntervalNanos() {
@@ -88,7 +99,7 @@ public final class BumpScheduler {
     }
 
     private boolean isRequestAfter(Map.Entry<Stamp, Long> entry, long sequence) {
-        return entry.getValue() > sequence && (holdsBarriers || entry.getKey() instanceof Stamp.CheckpointRequest);
+        return entry.getValue() > sequence && needsRound.test(entry.getKey());
     }
 
     /** Returns the time until {@link #startBump} can succeed, or empty if it awaits a stamp or the bump in flight. */
@@ -100,7 +111,8 @@ public final class BumpScheduler {
         long windowDelayNanos = recentStartsNanos.remainingCapacity() > 0
                 ? 0
                 : requireNonNull(recentStartsNanos.peek()) + windowNanos - nowNanos;
-        return OptionalLong.of(Longs.max(0, minIntervalNanos - elapsedNanos, windowDelayNanos));
+        long deferralNanos = deferralEndNanos.orElse(nowNanos) - nowNanos;
+        return OptionalLong.of(Longs.max(0, minIntervalNanos - elapsedNanos, windowDelayNanos, deferralNanos));
     }
 
     /** Returns the stamps of the next bump, or an empty list if no bump is due. */

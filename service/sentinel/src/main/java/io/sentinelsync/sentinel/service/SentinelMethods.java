@@ -8,7 +8,9 @@ import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundOrder;
 import io.sentinelsync.sentinel.RoundReport;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.Barrier;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
@@ -52,6 +54,14 @@ final class SentinelMethods {
             new Codec<>(SentinelMethods::writeReport, SentinelMethods::readReport),
             RpcMethod.ACKNOWLEDGEMENT);
 
+    /** Like {@link #REPORT_ROUND}, with the report's {@link RoundOrder}. Needs feature level 7. */
+    static final RpcMethod<RoundReport, Boolean> REPORT_ORDERED_ROUND = new RpcMethod<>(
+            "sentinel.reportRound",
+            2,
+            TrafficClass.CONTROL,
+            new Codec<>(SentinelMethods::writeOrderedReport, SentinelMethods::readOrderedReport),
+            RpcMethod.ACKNOWLEDGEMENT);
+
     /** Returns whether the node can write to the source. */
     static final RpcMethod<Boolean, Boolean> HEARTBEAT = new RpcMethod<>(
             "sentinel.heartbeat", TrafficClass.CONTROL, RpcMethod.ACKNOWLEDGEMENT, RpcMethod.ACKNOWLEDGEMENT);
@@ -75,10 +85,16 @@ final class SentinelMethods {
 
     private static void writeReport(RoundReport report, BinaryWriter writer) {
         writer.writeByte(FORMAT_VERSION).writeLong(report.counter()).writeLong(report.nonce());
-        for (Set<Long> hashes :
-                List.of(report.result().heldHashes(), report.result().replacedHashes())) {
-            writer.writeList(List.copyOf(hashes), (hash, output) -> output.writeLong(hash));
-        }
+        writeHashes(report.result().heldHashes(), writer);
+        writeHashes(report.result().replacedHashes(), writer);
+    }
+
+    private static void writeHashes(Set<Long> hashes, BinaryWriter writer) {
+        writer.writeList(List.copyOf(hashes), (hash, output) -> output.writeLong(hash));
+    }
+
+    private static Set<Long> readHashes(BinaryReader reader) {
+        return Set.copyOf(reader.readList(BinaryReader::readLong));
     }
 
     private static RoundReport readReport(BinaryReader reader) {
@@ -86,9 +102,27 @@ final class SentinelMethods {
         return new RoundReport(
                 reader.readLong(),
                 reader.readLong(),
-                new RoundResult(
-                        Set.copyOf(reader.readList(BinaryReader::readLong)),
-                        Set.copyOf(reader.readList(BinaryReader::readLong))));
+                new RoundResult(readHashes(reader), readHashes(reader)),
+                RoundOrder.BEFORE_BUMP);
+    }
+
+    private static void writeOrderedReport(RoundReport report, BinaryWriter writer) {
+        writeReport(report, writer);
+        RoundOrder order = report.order();
+        SentinelId followed = order.followedBump();
+        writer.writeBoolean(followed != null);
+        if (followed != null) {
+            followed.writeTo(writer);
+        }
+        writeHashes(order.followUpHashes(), writer.writeStrings(order.lateRuleSets()));
+    }
+
+    private static RoundReport readOrderedReport(BinaryReader reader) {
+        return readReport(reader)
+                .withOrder(new RoundOrder(
+                        reader.readBoolean() ? SentinelId.readFrom(reader) : null,
+                        Set.copyOf(reader.readStrings()),
+                        readHashes(reader)));
     }
 
     private static void writeRegistration(Registration registration, BinaryWriter writer) {

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.ConfirmationStage;
 import io.sentinelsync.cluster.EventLog;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -26,6 +27,7 @@ import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.RoundOrder;
 import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.RoundReports;
 import io.sentinelsync.sentinel.SentinelClient;
@@ -137,10 +139,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         Rpc rpc = cluster.rpc();
         rpc.register(SentinelMethods.SUBMIT, stamps -> submitUnlessRefused(writer, stamps));
         rpc.register(SentinelMethods.SUBMIT_OVERDUE, stamps -> submitUnlessRefused(standby, stamps));
-        rpc.register(SentinelMethods.REPORT_ROUND, report -> {
-            roundReports.addReport(report);
-            return CompletableFuture.completedFuture(true);
-        });
+        for (var method : List.of(SentinelMethods.REPORT_ROUND, SentinelMethods.REPORT_ORDERED_ROUND)) {
+            rpc.register(method, report -> {
+                roundReports.addReport(report);
+                return CompletableFuture.completedFuture(true);
+            });
+        }
         rpc.register(SentinelMethods.REGISTER, registration -> {
             writer.registerExpectation(registration);
             standby.registerExpectation(registration);
@@ -364,13 +368,23 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
     }
 
     private SentinelWriter startWriter(SentinelUpdater ownUpdater, BumpScheduler scheduler) {
-        return new SentinelWriter(ownUpdater, store, scheduler, this::sendReport, events, meters, trace);
+        return new SentinelWriter(
+                ownUpdater,
+                store,
+                scheduler,
+                () -> cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_7),
+                this::sendReport,
+                events,
+                meters,
+                trace);
     }
 
     private void sendReport(NodeId node, RoundReport report) {
+        var method = report.order().equals(RoundOrder.BEFORE_BUMP)
+                ? SentinelMethods.REPORT_ROUND
+                : SentinelMethods.REPORT_ORDERED_ROUND;
         // A stream that misses the report asks for a further round.
-        Futures.ignoreResult(
-                cluster.callNodeOrSelf(node, SentinelMethods.REPORT_ROUND, report, settings.heartbeatTimeout()));
+        Futures.ignoreResult(cluster.callNodeOrSelf(node, method, report, settings.heartbeatTimeout()));
     }
 
     /** A refusal makes the sender select another writer at once. */

@@ -1,5 +1,7 @@
 package io.sentinelsync.sentinel.service;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.RateLimiter;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Generations;
@@ -11,16 +13,17 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.LostCounters;
 import io.sentinelsync.sentinel.ParsedSentinel;
-import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelClient;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.SentinelError;
 import io.sentinelsync.sentinel.SentinelGenerations;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.SourceRecord;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.identity.CounterClock;
 import io.sentinelsync.sentinel.identity.OwnershipGuard;
+import io.sentinelsync.sentinel.protocol.AcknowledgedBump;
 import io.sentinelsync.sentinel.protocol.RepairPlanner;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.Step;
 import io.sentinelsync.sentinel.protocol.RepairPlanner.UpdateEpoch;
@@ -60,7 +63,7 @@ final class SentinelUpdater {
     private final Set<Long> epochsBeingReplaced = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> ceilingUpdate = CompletableFuture.completedFuture(true);
     private long lastAcknowledgedCounter;
-    private CompletableFuture<RoundReport> lastReport = new CompletableFuture<>();
+    private @Nullable AcknowledgedBump lastBump;
 
     /** The sentinel's offset, as last read or written. */
     private long offset;
@@ -94,7 +97,7 @@ final class SentinelUpdater {
         return writeBump(requested, null);
     }
 
-    /** Like {@link #writeBump(List)}, after a {@code round} that started after all checkpoint requests had arrived. */
+    /** Like {@link #writeBump(List)}, after the key queries of {@code round}. */
     boolean writeBump(List<Stamp> requested, @Nullable Round round) throws InterruptedException, ExecutionException {
         List<Stamp> stamps = selectAllowedStamps(requested);
         long generation = store.getConnectionGeneration();
@@ -156,7 +159,7 @@ final class SentinelUpdater {
         long newCounter = counter.getAsLong();
         lastAcknowledgedCounter = newCounter;
         long nonce = fields.getInt64(SentinelStore.NONCE_FIELD).getValue();
-        lastReport = usedRound.getResult().thenApply(result -> new RoundReport(newCounter, nonce, result));
+        lastBump = new AcknowledgedBump(new SentinelId(epoch.epoch(), newCounter, nonce), usedRound.getResult());
         UnaryOperator<SentinelEpoch> raise = createCeilingRaise(epoch, newCounter + offset);
         if (ceilingUpdate.isDone() && !raise.apply(epoch).equals(epoch)) {
             // The next bump retries a failed update.
@@ -176,9 +179,9 @@ final class SentinelUpdater {
                 : stamps.stream().filter(Stamp::isReaderBarrier).toList();
     }
 
-    /** Completes when the round of the last acknowledged bump has ended. */
-    CompletableFuture<RoundReport> getLastReport() {
-        return lastReport;
+    /** Requires that {@link #writeBump} has returned true. */
+    AcknowledgedBump getLastBump() {
+        return requireNonNull(lastBump);
     }
 
     /** Returns the checkpoint ID of the last bump that the source acknowledged to this writer. */

@@ -28,14 +28,17 @@ import io.sentinelsync.source.SentinelStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +52,11 @@ final class SentinelWriter implements AutoCloseable {
     /** The first retry is immediate, on another server; this many failures in a row make the node unhealthy. */
     private static final int UNHEALTHY_FAILURE_COUNT = 10;
 
-    private record Waiter(long sequence, long submittedNanos, CompletableFuture<Duration> acknowledgement) {}
+    private record Waiter(
+            List<Stamp> stamps, long sequence, long submittedNanos, CompletableFuture<Duration> acknowledgement) {}
 
-    /** {@code startNanos} is when the bump's stamps were taken, which its round follows. */
-    private record DueBump(Bump bump, long startNanos) {}
+    /** {@code startNanos} is when the bump's stamps were taken, which its round follows. It has no stamp after {@code lastSequence}. */
+    private record DueBump(Bump bump, long startNanos, long lastSequence) {}
 
     private final SentinelUpdater updater;
     private final SentinelStore store;
@@ -93,6 +97,7 @@ final class SentinelWriter implements AutoCloseable {
             SentinelUpdater updater,
             SentinelStore store,
             BumpScheduler scheduler,
+            BooleanSupplier hasFeatureLevel7,
             BiConsumer<NodeId, RoundReport> sendReport,
             EventLog eventLog,
             MeterRegistry meters,
@@ -103,7 +108,7 @@ final class SentinelWriter implements AutoCloseable {
         this.store = store;
         this.sendReport = sendReport;
         this.scheduler = scheduler;
-        rounds = new RoundScheduler(scheduler);
+        rounds = new RoundScheduler(scheduler, hasFeatureLevel7, store::getConnectionGeneration);
         waitTimer = ConfirmationStage.BUMP_WAIT.registerTimer(meters);
         roundTimer = ConfirmationStage.ROUND.registerTimer(meters);
         writeTimer = ConfirmationStage.SOURCE_WRITE.registerTimer(meters);
@@ -149,7 +154,7 @@ final class SentinelWriter implements AutoCloseable {
             if (wasIdle && scheduler.getDelayNanos(nowNanos).isPresent()) {
                 bumpDue.signal();
             }
-            var waiter = new Waiter(sequence, nowNanos, new CompletableFuture<>());
+            var waiter = new Waiter(stamps, sequence, nowNanos, new CompletableFuture<>());
             waiters.add(waiter);
             return waiter.acknowledgement();
         } finally {
@@ -179,7 +184,7 @@ final class SentinelWriter implements AutoCloseable {
             while (!closed) {
                 DueBump due = awaitBump();
                 startRoundIfDue();
-                boolean succeeded = attemptBump(due.bump(), due.startNanos());
+                boolean succeeded = attemptBump(due);
                 if (!succeeded && !previousSucceeded) {
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 }
@@ -205,7 +210,7 @@ final class SentinelWriter implements AutoCloseable {
         if (started != null) {
             Futures.onCompletion(
                     Futures.composeAsync(() -> store.startRound(started.request()), Runnable::run),
-                    (round, failure) -> finishRound(started, round, startNanos));
+                    (round, failure) -> finishRound(started, round));
         }
     }
 
@@ -216,11 +221,11 @@ final class SentinelWriter implements AutoCloseable {
         }
     }
 
-    private void finishRound(StartedRound started, @Nullable Round round, long startNanos) {
+    private void finishRound(StartedRound started, @Nullable Round round) {
         lock.lock();
         try {
-            if (rounds.finishRound(started, round)) {
-                lastRoundStartNanos = startNanos;
+            if (rounds.finishRound(started, round, System.nanoTime())) {
+                lastRoundStartNanos = started.startNanos();
                 bumpDue.signal();
             }
         } finally {
@@ -237,7 +242,8 @@ final class SentinelWriter implements AutoCloseable {
                 checkSharding();
                 Bump bump = rounds.startBump(nowNanos);
                 if (bump != null) {
-                    return new DueBump(bump, bump.round() == null ? nowNanos : lastRoundStartNanos);
+                    return new DueBump(
+                            bump, bump.round() == null ? nowNanos : lastRoundStartNanos, scheduler.getLastSequence());
                 }
                 bumpDue.awaitNanos(scheduler.getDelayNanos(nowNanos).orElse(Long.MAX_VALUE));
             }
@@ -246,7 +252,9 @@ final class SentinelWriter implements AutoCloseable {
         }
     }
 
-    private boolean attemptBump(Bump bump, long startNanos) throws InterruptedException {
+    private boolean attemptBump(DueBump due) throws InterruptedException {
+        Bump bump = due.bump();
+        long startNanos = due.startNanos();
         long writeStartNanos = System.nanoTime();
         boolean acknowledged = false;
         try {
@@ -255,12 +263,7 @@ final class SentinelWriter implements AutoCloseable {
             recordFailure(ServiceException.from(e));
         }
         long endNanos = System.nanoTime();
-        if (acknowledged && !bump.recipients().isEmpty()) {
-            Futures.onSuccess(
-                    updater.getLastReport(),
-                    report -> bump.recipients().forEach(node -> sendReport.accept(node, report)));
-        }
-        for (Waiter waiter : finishBump(bump, acknowledged)) {
+        for (Waiter waiter : acknowledged ? completeBump(due, endNanos) : failBump()) {
             if (acknowledged) {
                 waitTimer.record(Math.max(0, startNanos - waiter.submittedNanos()), NANOSECONDS);
                 waiter.acknowledgement().complete(Duration.ofNanos(endNanos - waiter.submittedNanos()));
@@ -288,14 +291,32 @@ final class SentinelWriter implements AutoCloseable {
         return acknowledged;
     }
 
-    /** Returns the waiters whose stamps are now all written, or after a failure those whose stamps may be discarded. */
-    private List<Waiter> finishBump(Bump bump, boolean acknowledged) {
+    /** Starts the follow-up's round, sends the report, and returns the waiters whose stamps are now all written. */
+    private List<Waiter> completeBump(DueBump due, long endNanos) {
+        Bump bump = due.bump();
+        Set<Stamp> writtenStamps = new HashSet<>(bump.stamps());
+        CompletableFuture<RoundReport> report;
+        List<Waiter> written;
         lock.lock();
         try {
-            if (acknowledged) {
-                rounds.completeBump(bump);
-                return removeWaiters(scheduler.completeBump());
-            }
+            report = rounds.completeBump(bump, updater.getLastBump(), endNanos);
+            written = removeWaiters(scheduler.completeBump());
+            // These have overtaken a stamp that waits for a round.
+            waiters.removeIf(waiter -> waiter.sequence() <= due.lastSequence()
+                    && writtenStamps.containsAll(waiter.stamps())
+                    && written.add(waiter));
+        } finally {
+            lock.unlock();
+        }
+        startRoundIfDue();
+        Futures.onSuccess(report, value -> bump.recipients().forEach(node -> sendReport.accept(node, value)));
+        return written;
+    }
+
+    /** Returns the waiters whose stamps may be discarded. */
+    private List<Waiter> failBump() {
+        lock.lock();
+        try {
             return scheduler.failBump() ? removeWaiters(Long.MAX_VALUE) : List.of();
         } finally {
             lock.unlock();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.sentinel.Registration;
+import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.Stamp.CheckpointRequest;
 import io.sentinelsync.sentinel.protocol.RoundScheduler.Bump;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
+/** Rounds at feature level 6 and on a sharded source. {@link FollowUpSchedulingTest} has those of level 7. */
 class RoundSchedulerTest {
     private static final NodeId LEADER = new NodeId("node-1");
     private static final Registration ORDERS = createRegistration(1, "orders");
@@ -32,9 +34,11 @@ class RoundSchedulerTest {
             new Round(CompletableFuture.completedFuture(new RoundResult(Set.of(1L), Set.of())), "connection");
     private static final Round SECOND_ROUND =
             new Round(CompletableFuture.completedFuture(new RoundResult(Set.of(2L), Set.of())), "connection");
+    private static final AcknowledgedBump ACKNOWLEDGED =
+            new AcknowledgedBump(new SentinelId(1, 1, 1), FIRST_ROUND.getResult());
 
     private final BumpScheduler bumps = new BumpScheduler(Duration.ZERO, 10);
-    private final RoundScheduler rounds = new RoundScheduler(bumps);
+    private final RoundScheduler rounds = new RoundScheduler(bumps, () -> false, () -> 0);
 
     @Test
     void delaysNoRequestUntilStreamRegisters() {
@@ -52,7 +56,7 @@ class RoundSchedulerTest {
         StartedRound started = rounds.startRound(0);
         bumps.addStamp(new Stamp.Barrier(ORDERS.shardId(), 4));
 
-        rounds.finishRound(started, FIRST_ROUND);
+        rounds.finishRound(started, FIRST_ROUND, 0);
 
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(BARRIER), FIRST_ROUND, List.of()));
     }
@@ -61,21 +65,21 @@ class RoundSchedulerTest {
     void followsEachBumpOfShardedSourceWithOneRoundThatAlsoServesWaitingStamps() {
         rounds.markSharded();
         bumps.addStamp(FIRST);
-        rounds.finishRound(rounds.startRound(0), FIRST_ROUND);
+        rounds.finishRound(rounds.startRound(0), FIRST_ROUND, 0);
         Bump first = rounds.startBump(0);
         bumps.addStamp(SECOND);
         bumps.completeBump();
-        rounds.completeBump(first);
+        assertThat(rounds.completeBump(first, ACKNOWLEDGED, 0)).isCompleted();
 
         StartedRound following = rounds.startRound(0);
         assertThat(rounds.startRound(0)).isNull();
-        rounds.finishRound(following, SECOND_ROUND);
+        rounds.finishRound(following, SECOND_ROUND, 0);
         Bump second = rounds.startBump(0);
         assertThat(second).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND, List.of()));
         assertThat(rounds.startRound(0)).isNull();
 
         bumps.completeBump();
-        rounds.completeBump(second);
+        assertThat(rounds.completeBump(second, ACKNOWLEDGED, 0)).isCompleted();
         assertThat(rounds.startRound(0)).isNotNull();
     }
 
@@ -83,10 +87,10 @@ class RoundSchedulerTest {
     void givesBumpOfShardedSourceNoEarlierRoundAfterItsOwnHasFailed() {
         rounds.markSharded();
         bumps.addStamp(FIRST);
-        rounds.finishRound(rounds.startRound(0), FIRST_ROUND);
+        rounds.finishRound(rounds.startRound(0), FIRST_ROUND, 0);
         bumps.addStamp(BARRIER);
 
-        rounds.finishRound(rounds.startRound(0), Round.NONE);
+        rounds.finishRound(rounds.startRound(0), Round.NONE, 0);
 
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, BARRIER), null, List.of()));
     }
@@ -97,10 +101,10 @@ class RoundSchedulerTest {
         StartedRound second = startRoundFor(SECOND);
         assertThat(rounds.startBump(0)).isNull();
 
-        rounds.finishRound(first, FIRST_ROUND);
+        rounds.finishRound(first, FIRST_ROUND, 0);
 
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST), FIRST_ROUND, List.of(LEADER)));
-        rounds.finishRound(second, SECOND_ROUND);
+        rounds.finishRound(second, SECOND_ROUND, 0);
         assertThat(bumps.completeBump()).isEqualTo(1);
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(SECOND), SECOND_ROUND, List.of(LEADER)));
     }
@@ -108,9 +112,9 @@ class RoundSchedulerTest {
     @Test
     void ignoresRoundThatLaterOneHasOvertaken() {
         StartedRound first = startRoundFor(FIRST);
-        rounds.finishRound(startRoundFor(SECOND), SECOND_ROUND);
+        rounds.finishRound(startRoundFor(SECOND), SECOND_ROUND, 0);
 
-        rounds.finishRound(first, FIRST_ROUND);
+        rounds.finishRound(first, FIRST_ROUND, 0);
 
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), SECOND_ROUND, List.of(LEADER)));
     }
@@ -118,7 +122,7 @@ class RoundSchedulerTest {
     @Test
     void startsAtMostThreeRoundsBetweenBumps() {
         for (int nonce = 10; nonce < 13; nonce++) {
-            rounds.finishRound(startRoundFor(new CheckpointRequest("orders", 1, nonce)), FIRST_ROUND);
+            rounds.finishRound(startRoundFor(new CheckpointRequest("orders", 1, nonce)), FIRST_ROUND, 0);
         }
         bumps.addStamp(FIRST);
 
@@ -130,7 +134,7 @@ class RoundSchedulerTest {
     @Test
     void spacesOverlappingRoundsLikeBumps() {
         var pacedBumps = new BumpScheduler(Duration.ofNanos(10), 10);
-        var pacedRounds = new RoundScheduler(pacedBumps);
+        var pacedRounds = new RoundScheduler(pacedBumps, () -> false, () -> 0);
         pacedRounds.registerExpectation(ORDERS, 0);
         pacedBumps.addStamp(FIRST);
         assertThat(pacedRounds.startRound(0)).isNotNull();
@@ -162,12 +166,12 @@ class RoundSchedulerTest {
 
     @Test
     void releasesLaterRequestsWhileNoBumpIsAcknowledged() {
-        rounds.finishRound(startRoundFor(FIRST), FIRST_ROUND);
+        rounds.finishRound(startRoundFor(FIRST), FIRST_ROUND, 0);
         assertThat(rounds.startBump(0)).isNotNull();
         bumps.addStamp(SECOND);
         bumps.failBump();
 
-        rounds.finishRound(rounds.startRound(0), null);
+        rounds.finishRound(rounds.startRound(0), null, 0);
 
         assertThat(rounds.startBump(0)).isEqualTo(new Bump(List.of(FIRST, SECOND), null, List.of(LEADER)));
     }

@@ -137,24 +137,30 @@ class SentinelServiceTest {
     void standbyListsExpectationWhileWriterAwaitsItsRoundAndWritesBarriers() {
         confirmRequest(1);
         var shardId = new ShardId(5);
-        var expectation = new CatalogExpectation(CollectionFilter.NONE, Map.of(), Map.of());
+        var expectation = new CatalogExpectation(CollectionFilter.of(List.of("absent"), List.of()), Map.of(), Map.of());
         preferredWriter.store.roundEnd = faultEnd;
         requester.service.registerExpectation(new Registration(requester.id, shardId, "default", expectation));
         RoundReports reports = requester.service.getRoundReports();
 
         confirmRequest(2);
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        database.getLastEvent().requests().stream().allMatch(Stamp.CheckpointRequest::isRoundRequest));
         long standbyNonce = database.getLastEvent().nonce();
         await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(reports.findResult(standbyNonce).heldHashes())
+                .untilAsserted(() -> assertThat(
+                                reports.findReport(standbyNonce).result().heldHashes())
                         .containsExactly(expectation.getHash()));
+        assertThat(reports.findReport(standbyNonce).order().followedBump()).isNotNull();
         requester.service.requestBarrier(shardId, 3);
         await().atMost(TIMEOUT).until(() -> database.getLastEvent().barriers().contains(new Stamp.Barrier(shardId, 3)));
         assertThat(database.getLastEvent().requests()).isEmpty();
-        assertThat(reports.findResult(database.getLastEvent().nonce())).isEqualTo(RoundResult.EMPTY);
+        assertThat(reports.findReport(database.getLastEvent().nonce()).result()).isEqualTo(RoundResult.EMPTY);
 
         faultEnd.complete(true);
         await().atMost(TIMEOUT)
-                .until(() -> !reports.findResult(database.getLastEvent().nonce())
+                .until(() -> !reports.findReport(database.getLastEvent().nonce())
+                        .result()
                         .heldHashes()
                         .isEmpty());
     }

@@ -3,13 +3,13 @@ package io.sentinelsync.sentinel.service;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.sentinel.RoundReport;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.Stamp;
 import io.sentinelsync.sentinel.identity.OwnershipGuard;
 import io.sentinelsync.sentinel.identity.SourceProbe;
 import io.sentinelsync.sentinel.identity.SourceTakeover;
+import io.sentinelsync.sentinel.protocol.AcknowledgedBump;
 import io.sentinelsync.sentinel.protocol.SentinelOwner;
 import io.sentinelsync.source.Round;
 import io.sentinelsync.source.SentinelStore;
@@ -52,8 +52,8 @@ public final class SimulatedUpdater {
         }
     }
 
-    public CompletableFuture<RoundReport> getLastReport() {
-        return updater.getLastReport();
+    public AcknowledgedBump getLastBump() {
+        return updater.getLastBump();
     }
 
     /** Reads the sentinel as {@link SourceProbe} does, and returns the delay until the next read. Blocks. */
