@@ -39,9 +39,16 @@ Twelve nodes on three cores restart under 12,500 clients. A run ends when a quar
 | Hand-overs too, with a profiler | 93 | 129 | 0 | 7 | 1 | 0 |
 | No move before the verification, or while most nodes are slow | 114 | 140 | 0 | 14 | 4 | 1 |
 | The same, with the later changes on main | 101 | 126 | 0 | 0 | 0 | 3 |
+| 2e165db9, which also has cheaper connects | 71 | 95 | 0 | 0 | 0 | 2 |
+| 36254ada again | 104 | 134 | 18 | 53 | 13 | 0 |
+| 2e165db9 again, at a load average of about 100 | 119 | **Over 150** | 1 | 13 | 3 | 0 |
 
 The remaining time is CPU: 30 to 40 s until the nodes listen, and then a backlog that gets under half of each core, while the gateways use the rest for their compilers and their waiting clients.
-When one zone of three was killed under 20,000 clients, the others kept all of theirs, with no step-down.
+**So the leaders stay, but the limit is not always met.** In the last run, 1,390 clients were served after 150 s. Calls between the full nodes failed for tens of seconds, probably because their two data loops each had
+under 4% of a core. One member could not even compare its log. Giving those loops priority over the other threads was not tried.
+
+When one zone of three was killed under 20,000 clients, the others kept all of theirs in both runs, with no step-down. Confirmations had a mean of 315 and 6,605 ms, against 3,052 on 36254ada, and the second run ended with 16,326 clients served.
+Both scenarios passed without their fault.
 
 ## Cost
 

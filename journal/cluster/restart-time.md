@@ -2,14 +2,22 @@
 
 ## Problem
 
-At the peak, on 36254ada, twelve machines ran four nodes each. The metadata's members opened their logs 12 s after the start, the nodes registered between 14 and 23 s, and the streams' logs opened by 28 s.
+At the peak, on 36254ada, twelve machines ran four nodes each. The metadata's members opened their logs 12 s after the start, the nodes registered between 15 and 24 s, and the streams' logs opened by 28 s.
 Each stream then admitted nobody until it had read its backlog, which every second of the start enlarges.
 
 ## Registration
 
 Every restart incremented the node's `restartSequence`. Metadata updates conflict with each other, so 48 nodes registered one at a time, five or six a second, and the last was a replicator.
 The sequence only orders the candidates for the sentinel writer, in which replicators come first. **Now only replicators take one**, and any other node with an unchanged record writes nothing: 12 updates instead of 48.
-`MembershipTest.restartWithoutReplicatorRoleChangesNothing` shows it. Twelve nodes on three cores registered within 1 to 3 s before, so only the peak can show the gain.
+`MembershipTest.restartWithoutReplicatorRoleChangesNothing` shows it.
+
+| One restart at the peak each, s after the start | 36254ada | With the change, among others |
+|---|---|---|
+| The 36 gateway-only nodes registered | 14.9 to 22.9 | 14.8 to 15.8 |
+| The twelve replicators registered | 15.0 to 23.8 | 14.9 to 20.6 |
+| The last member of a stream opened its log | 28.3 | 25.1 |
+
+The replicators still take turns. Writing the sequence after the start of their services could save up to 5 s more, and was not tried. In the second run, the first clients were served only after about 95 s, because of the backlog.
 
 ## The JVM
 

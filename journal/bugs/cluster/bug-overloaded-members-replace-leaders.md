@@ -9,5 +9,6 @@
   [The options, results and cost](../../cluster/leaders-under-overload.md).
 - **Tests.** `OverloadedGroupTest`, `LocalDelayTrackerTest`, `LeaderWatchdogTest.handsOverOnlyAfterFaultThatOutlastsTheToleratedTicks`, `LeaderMovePlannerTest.movesNothingWhileMostNodesAreSlow`, and
   `RestartTest.bareMajorityResumesUnverifiedWhenSecondMemberRestartsIntact`. Ratis's step-down after a pause needs a stopped process, so only the measurement shows its removal.
+- **Still open.** The recovery is bound by the CPU. One of six runs missed its limit of 150 s, with one step-down.
 - **Cost.** After a delay of all followers, a hung leader is replaced later, by up to 5 s. A slow node keeps a stream until it has verified a restart.
 - **Wrong guess.** Pauses of the collector were expected to cause the silences, and were all under 250 ms.
