@@ -8,6 +8,7 @@ import io.sentinelsync.stream.StreamHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -146,11 +147,20 @@ class RandomSimulationTest {
     }
 
     private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
-        List<Failure> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
-                .parallel()
-                .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools, variant))
-                .flatMap(Optional::stream)
-                .toList();
+        // A spool loads its files in the common pool, which would deadlock if all its threads were waiting for their
+        // seeds' coroutines.
+        var pool = new ForkJoinPool(ForkJoinPool.getCommonPoolParallelism() + 1);
+        List<Failure> failures;
+        try {
+            failures = pool.submit(() -> LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
+                            .parallel()
+                            .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools, variant))
+                            .flatMap(Optional::stream)
+                            .toList())
+                    .join();
+        } finally {
+            pool.shutdown();
+        }
 
         if (!failures.isEmpty()) {
             List<Long> seeds = failures.stream().map(Failure::seed).limit(20).toList();
