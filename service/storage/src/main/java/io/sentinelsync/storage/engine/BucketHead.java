@@ -20,10 +20,13 @@ final class BucketHead {
     private static final int HEADER_TAG = 0;
     private static final int ENTRY_TAG = 1;
 
+    /** Follows the header if {@link #sweptSpan} is not empty. Needs feature level 7. */
+    private static final int SPAN_TAG = 2;
+
     /** The last operation that was moved into a segment and a history chunk. */
     BucketPosition sealed = BucketPosition.START;
 
-    /** No entry was deleted because of an operation above this ID. Exceeds {@link #sweptOpId} during a sweep. */
+    /** No entry was deleted because of an operation above this ID, except in {@link #sweptSpan}. Exceeds {@link #sweptOpId} during a sweep. */
     long compactedOpId;
 
     /** Segments contain no REMOVE up to this ID, and no entry that an operation up to this ID supersedes. */
@@ -41,6 +44,12 @@ final class BucketHead {
     /** The entries in segments above {@link #compactedOpId}. */
     EntryTotals unswept = EntryTotals.ZERO;
 
+    /** Segments can lack the PUTs of this span that its other operations supersede. Empty once {@link #compactedOpId} has reached its end. */
+    SnapshotSpan sweptSpan = SnapshotSpan.NONE;
+
+    /** {@link #stored} after the last sweep of {@link #sweptSpan}. */
+    EntryTotals storedAfterSpanSweep = EntryTotals.ZERO;
+
     final List<IndexEntry> tail = new ArrayList<>();
 
     static BucketHead readFrom(RocksReader reader, BucketKeys keys) {
@@ -52,9 +61,13 @@ final class BucketHead {
         var reader = new BinaryReader(value == null ? Bytes.EMPTY : Bytes.wrap(value));
         int checksum = 0;
         while (reader.hasRemaining()) {
-            if (reader.readByte() == HEADER_TAG) {
+            int tag = reader.readByte();
+            if (tag == HEADER_TAG) {
                 head.readHeader(reader);
                 checksum = head.sealed.checksum();
+            } else if (tag == SPAN_TAG) {
+                head.sweptSpan = SnapshotSpan.readFrom(reader);
+                head.storedAfterSpanSweep = EntryTotals.readFrom(reader);
             } else {
                 IndexEntry entry = IndexEntry.readFrom(reader, checksum);
                 head.tail.add(entry);
@@ -75,6 +88,10 @@ final class BucketHead {
         writer.writeVarLong(floorOpId).writeVarLong(oldestChunkOpId);
         stored.writeTo(writer);
         unswept.writeTo(writer);
+        if (!sweptSpan.isEmpty()) {
+            sweptSpan.writeTo(writer.writeByte(SPAN_TAG));
+            storedAfterSpanSweep.writeTo(writer);
+        }
         tail.forEach(entry -> writeTailRecord(entry, writer));
         return writer.toArray();
     }

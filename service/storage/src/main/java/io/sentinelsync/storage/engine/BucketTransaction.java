@@ -7,6 +7,7 @@ import io.sentinelsync.rocksdb.RocksReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One atomic rewrite of a bucket's head and index. The caller holds the store's write lock. */
@@ -63,20 +64,20 @@ final class BucketTransaction {
         var sweep = new Sweep(head, horizonOpId);
         entries.forEach(sweep::addEntry);
         sweep.markStarted(head);
-        deleteObsoleteEntries(entries, sweep);
+        deleteObsoleteEntries(entries, sweep::isObsolete);
         writeSegments(entries);
         sweep.markFinished(head);
     }
 
-    /** Applies {@code sweep} to some segments above {@code afterOpId}, and returns the ID through which it did. */
-    long sweepNextSegments(Sweep sweep, long afterOpId) {
+    /** Deletes the obsolete entries of some segments above {@code afterOpId}, and returns the ID through which it did. */
+    long sweepNextSegments(Predicate<IndexEntry> isObsolete, long afterOpId) {
         List<IndexEntry> entries = new ArrayList<>();
         List<byte[]> segmentKeys = readSegments(afterOpId, limits.pageEntryCount(), entries);
         if (entries.isEmpty()) {
             return head.sealed.opId();
         }
         long lastOpId = entries.get(entries.size() - 1).opId();
-        if (deleteObsoleteEntries(entries, sweep)) {
+        if (deleteObsoleteEntries(entries, isObsolete)) {
             segmentKeys.forEach(key -> batch.delete(Families.SEGMENTS, key));
             writeSegments(entries);
         }
@@ -162,9 +163,9 @@ final class BucketTransaction {
         }
     }
 
-    private boolean deleteObsoleteEntries(List<IndexEntry> entries, Sweep sweep) {
+    private boolean deleteObsoleteEntries(List<IndexEntry> entries, Predicate<IndexEntry> isObsolete) {
         return entries.removeIf(entry -> {
-            if (!sweep.isObsolete(entry)) {
+            if (!isObsolete.test(entry)) {
                 return false;
             }
             if (!entry.isRemove() && partitions.isPacked(keys.getPartition(), entry.opId())) {
@@ -172,7 +173,11 @@ final class BucketTransaction {
             } else if (!entry.isRemove()) {
                 batch.delete(Families.PAYLOADS, keys.getPayloadKey(entry.opId()));
             }
-            head.stored = head.stored.minus(new EntryTotals(1, entry.payloadBytes()));
+            var deleted = new EntryTotals(1, entry.payloadBytes());
+            head.stored = head.stored.minus(deleted);
+            if (entry.opId() > head.compactedOpId) {
+                head.unswept = head.unswept.minus(deleted);
+            }
             return true;
         });
     }

@@ -24,6 +24,12 @@ record BucketView(RocksReader reader, BucketKeys keys, BucketHead head, long thr
                     "A bucket of partition=%d is compacted through opId=%d, above throughOpId=%d. Read at a newer checkpoint."
                             .formatted(keys.getPartition(), head.compactedOpId, throughOpId));
         }
+        if (head.sweptSpan.isDividedBy(throughOpId)) {
+            throw new ServiceException(
+                    StorageError.READ_POINT_COMPACTED,
+                    "A bucket of partition=%d is compacted in %s, around throughOpId=%d. Read at a newer checkpoint."
+                            .formatted(keys.getPartition(), head.sweptSpan, throughOpId));
+        }
     }
 
     static BucketView open(RocksReader reader, BucketKeys keys, long throughOpId) {

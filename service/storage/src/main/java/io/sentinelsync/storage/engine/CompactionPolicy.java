@@ -1,5 +1,7 @@
 package io.sentinelsync.storage.engine;
 
+import java.util.List;
+
 /** Decides from a bucket's head which maintenance is worth its cost. */
 final class CompactionPolicy {
     /** Amortizes the fixed cost of a sweep, which dominates in a small bucket. */
@@ -27,7 +29,9 @@ final class CompactionPolicy {
         if (head.sweptOpId >= bounds.horizonOpId()) {
             return false;
         }
-        if (head.sweptOpId < head.compactedOpId) {
+        // A head has room for only one span, so it must lose that of an earlier snapshot.
+        if (head.sweptOpId < head.compactedOpId
+                || (!head.sweptSpan.isEmpty() && head.sweptSpan.throughOpId() <= bounds.horizonOpId())) {
             return true;
         }
         EntryTotals swept = head.stored.minus(head.unswept);
@@ -37,6 +41,29 @@ final class CompactionPolicy {
                 && (unswept.count() >= Math.min(countThreshold, limits.getLookaheadEntryCount())
                         || unswept.bytes() >= swept.bytes() / 2
                         || needsExpiry(head, bounds));
+    }
+
+    /** A copy from another replica can be compacted beyond {@code span}. */
+    static boolean allowsSpanSweep(BucketHead head, SnapshotSpan span) {
+        return !span.isEmpty()
+                && head.compactedOpId <= span.afterOpId()
+                && head.sweptSpan.throughOpId() < span.throughOpId()
+                && (head.sweptSpan.isEmpty() || head.sweptSpan.afterOpId() == span.afterOpId());
+    }
+
+    /** Each sweep of a span reads all of its entries again, so one is due only when the bucket has grown by half. */
+    static boolean needsSpanSweep(BucketHead head, SnapshotSpan span) {
+        if (!allowsSpanSweep(head, span)) {
+            return false;
+        }
+        List<IndexEntry> tail = head.getTailThrough(span.throughOpId());
+        long lastOpId =
+                tail.isEmpty() ? head.sealed.opId() : tail.get(tail.size() - 1).opId();
+        EntryTotals kept = head.sweptSpan.isEmpty() ? head.stored.minus(head.unswept) : head.storedAfterSpanSweep;
+        EntryTotals added = head.stored.plus(EntryTotals.sumEntries(tail)).minus(kept);
+        return lastOpId > Math.max(span.afterOpId(), head.sweptSpan.throughOpId())
+                && (added.count() >= Math.max(SMALL_BUCKET_BATCH, kept.count() / 2)
+                        || added.bytes() >= kept.bytes() / 2);
     }
 
     static boolean needsExpiry(BucketHead head, CompactionBounds bounds) {

@@ -19,6 +19,10 @@ public final class Compactor {
     private final EngineLimits limits;
     private CompactionBounds passBounds = CompactionBounds.NONE;
     private long passGeneration;
+
+    /** False if only the span of a snapshot has grown since the last pass, so that no bucket needs anything else. */
+    private boolean isFullPass;
+
     private byte @Nullable [] nextKey;
 
     public Compactor(BucketStore store) {
@@ -41,7 +45,9 @@ public final class Compactor {
         PartitionState partitions = store.getPartitions();
         byte[] startKey = nextKey;
         if (startKey == null) {
-            if (!needsPass(bounds, partitions)) {
+            isFullPass = needsFullPass(bounds, partitions);
+            if (!isFullPass
+                    && (bounds.snapshotSpan().isEmpty() || bounds.snapshotSpan().equals(passBounds.snapshotSpan()))) {
                 return false;
             }
             passBounds = bounds;
@@ -53,25 +59,32 @@ public final class Compactor {
                 RocksCursor segmentCursor = store.getDatabase().openCursor(Families.SEGMENTS, startKey, null)) {
             for (int count = 0; count < bucketCount && cursor.isValid(); count++, cursor.next()) {
                 BucketHead head = BucketHead.decode(cursor.getValue());
-                if (CompactionPolicy.needsMaintenance(head, bounds, limits)) {
-                    new BucketJob(
-                                    BucketKeys.fromKey(cursor.getKey()),
-                                    bounds,
-                                    partitions.getGeneration(),
-                                    new ScannedBucket(head, segmentCursor, headWriteCount),
-                                    isInterrupted)
-                            .compactBucket();
+                boolean needsMaintenance = isFullPass && CompactionPolicy.needsMaintenance(head, bounds, limits);
+                boolean needsSpanSweep = CompactionPolicy.needsSpanSweep(head, bounds.snapshotSpan());
+                if (needsMaintenance || needsSpanSweep) {
+                    var job = new BucketJob(
+                            BucketKeys.fromKey(cursor.getKey()),
+                            bounds,
+                            partitions.getGeneration(),
+                            new ScannedBucket(head, segmentCursor, headWriteCount),
+                            isInterrupted);
+                    if (needsMaintenance) {
+                        job.compactBucket();
+                    }
+                    if (needsSpanSweep) {
+                        job.sweepSpan();
+                    }
                 }
             }
             nextKey = cursor.isValid() ? cursor.getKey() : null;
         }
-        if (nextKey == null) {
+        if (nextKey == null && isFullPass) {
             store.recordCompactionPass();
         }
         return nextKey != null;
     }
 
-    private boolean needsPass(CompactionBounds bounds, PartitionState partitions) {
+    private boolean needsFullPass(CompactionBounds bounds, PartitionState partitions) {
         return Math.min(bounds.horizonOpId(), store.getHead().lastOpId()) > passBounds.horizonOpId()
                 || bounds.getExpiryOpId() > passBounds.getExpiryOpId()
                 || partitions.getGeneration() != passGeneration;
@@ -132,7 +145,7 @@ public final class Compactor {
             });
             while (active && sweepPosition < sweep.getThroughOpId()) {
                 active = runTransaction(transaction -> {
-                    sweepPosition = transaction.sweepNextSegments(sweep, sweepPosition);
+                    sweepPosition = transaction.sweepNextSegments(sweep::isObsolete, sweepPosition);
                     if (sweepPosition >= sweep.getThroughOpId()) {
                         sweep.markFinished(transaction.getHead());
                     }
@@ -140,6 +153,57 @@ public final class Compactor {
                 });
             }
             return active && sweep.isTruncated();
+        }
+
+        /** Deletes the PUTs of the snapshot's span that it supersedes. It keeps REMOVEs, and what an interruption leaves is swept later. */
+        void sweepSpan() {
+            for (boolean hasMore = true; hasMore; ) {
+                Superseders superseders = findSpanSuperseders();
+                hasMore = superseders.getRowCount() > 0
+                        && sweepSpanThrough(superseders)
+                        && superseders.getRowCount() >= limits.sweepRowCount();
+            }
+        }
+
+        /** Returns the next operations of the span that no sweep has used. */
+        private Superseders findSpanSuperseders() {
+            SnapshotSpan span = bounds.snapshotSpan();
+            var superseders = new Superseders();
+            try (RocksView view = store.getDatabase().openView()) {
+                BucketHead head = BucketHead.readFrom(view, keys);
+                if (CompactionPolicy.allowsSpanSweep(head, span)) {
+                    new BucketView(view, keys, head, span.throughOpId())
+                            .visitEntries(Math.max(span.afterOpId(), head.sweptSpan.throughOpId()), entry -> {
+                                superseders.addEntry(entry);
+                                return superseders.getRowCount() < limits.sweepRowCount();
+                            });
+                }
+            }
+            return superseders;
+        }
+
+        /** Returns false if it was interrupted. */
+        private boolean sweepSpanThrough(Superseders superseders) {
+            var span = new SnapshotSpan(bounds.snapshotSpan().afterOpId(), superseders.getLastOpId());
+            // The history needs the entries, and reads within the span must be refused (I8), before the first deletion.
+            boolean active = runTransaction(transaction -> {
+                transaction.sealTail(span.throughOpId());
+                transaction.getHead().sweptSpan = span;
+                return true;
+            });
+            sweepPosition = span.afterOpId();
+            while (active && sweepPosition < span.throughOpId()) {
+                active = runTransaction(transaction -> {
+                    sweepPosition = transaction.sweepNextSegments(
+                            entry -> entry.opId() > span.afterOpId()
+                                    && !entry.isRemove()
+                                    && superseders.isSuperseded(entry),
+                            sweepPosition);
+                    transaction.getHead().storedAfterSpanSweep = transaction.getHead().stored;
+                    return true;
+                });
+            }
+            return active;
         }
 
         private Sweep planSweep() {

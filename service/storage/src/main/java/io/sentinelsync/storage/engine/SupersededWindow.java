@@ -16,6 +16,7 @@ final class SupersededWindow {
     private final long lastOpId;
     private final long scannedOpId;
     private final long compactedOpId;
+    private final SnapshotSpan sweptSpan;
     private final long[] putOpIds;
     private final long[] supersederOpIds;
 
@@ -24,6 +25,7 @@ final class SupersededWindow {
         this.afterOpId = afterOpId;
         scannedOpId = view.throughOpId();
         compactedOpId = view.head().compactedOpId;
+        sweptSpan = view.head().sweptSpan;
         // The index of each row's last PUT in the window, until an operation supersedes it.
         Map<RowHash, Integer> putIndexes = new HashMap<>();
         var opIds = ImmutableLongArray.builder();
@@ -59,7 +61,10 @@ final class SupersededWindow {
      * did not see what a sweep had deleted, so it does not describe a read point below that sweep.
      */
     boolean coversPage(long firstPageOpId, long lastPageOpId, long readOpId) {
-        return afterOpId < firstPageOpId && lastPageOpId <= lastOpId && compactedOpId <= readOpId;
+        return afterOpId < firstPageOpId
+                && lastPageOpId <= lastOpId
+                && compactedOpId <= readOpId
+                && !sweptSpan.isDividedBy(readOpId);
     }
 
     /** Returns the ID through which the window has all superseding operations. */

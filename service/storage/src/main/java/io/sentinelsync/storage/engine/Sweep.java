@@ -55,6 +55,9 @@ final class Sweep {
     void markStarted(BucketHead head) {
         head.compactedOpId = Math.max(head.compactedOpId, getThroughOpId());
         head.unswept = head.unswept.minus(newlyCompacted);
+        if (head.sweptSpan.throughOpId() <= head.compactedOpId) {
+            head.sweptSpan = SnapshotSpan.NONE;
+        }
     }
 
     void markFinished(BucketHead head) {

@@ -3,6 +3,7 @@ package io.sentinelsync.storage.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.core.NodeId;
@@ -86,6 +87,9 @@ final class ActiveStore {
     /** Moves the store toward the partitions that {@code metadata} assigns to this node, and starts due maintenance. */
     void reconcileStore(MetadataView metadata) {
         store.enableSharedRows();
+        if (metadata.isEnabled(FeatureLevel.LEVEL_7)) {
+            maintenance.enableSpanSweeps();
+        }
         PartitionMap map = PartitionMap.readFrom(metadata);
         if (map.version() == 0) {
             return;

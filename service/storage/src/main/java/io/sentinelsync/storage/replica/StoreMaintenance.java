@@ -8,8 +8,10 @@ import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.Compactor;
 import io.sentinelsync.storage.engine.PackCollector;
 import io.sentinelsync.storage.engine.SharedRowCollector;
+import io.sentinelsync.storage.engine.SnapshotSpan;
 import io.sentinelsync.storage.engine.StateRecord;
 import io.sentinelsync.stream.FeedEntry;
+import io.sentinelsync.stream.StreamHead;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,6 +41,10 @@ final class StoreMaintenance {
     private final SharedRowCollector sharedRowCollector;
     private final CheckpointTimeline horizonTimeline;
     private final CheckpointTimeline resumeTimeline;
+
+    /** Has operation IDs instead of checkpoints. A checkpoint can be published below the last operation, but only by a recent one. */
+    private final CheckpointTimeline operationTimeline;
+
     private final BackgroundTask flushTask;
     private final BackgroundTask compactionTask;
     private final BackgroundTask collectionTask;
@@ -55,6 +61,7 @@ final class StoreMaintenance {
     private long appliedBytesAtFlushStart;
     private long uncompactedOperationCount;
     private int droppedPartitionCount;
+    private boolean sweepsSnapshotSpans;
     private volatile CompactionBounds bounds = CompactionBounds.NONE;
 
     StoreMaintenance(ReplicaEnvironment environment, BucketStore store, Consumer<Throwable> onFailure) {
@@ -65,6 +72,7 @@ final class StoreMaintenance {
         compactor = new Compactor(store);
         sharedRowCollector = new SharedRowCollector(store);
         horizonTimeline = new CheckpointTimeline(settings.compactionDelay(), List.of());
+        operationTimeline = new CheckpointTimeline(settings.compactionDelay(), List.of());
         resumeTimeline = new CheckpointTimeline(
                 settings.resumeWindow(), store.readState(RESUME_TIMELINE).orElse(List.of()));
         flushTask = new BackgroundTask(environment.backgroundExecutor, onFailure);
@@ -78,6 +86,11 @@ final class StoreMaintenance {
         scrubInterval = settings.scrubInterval()
                 .multipliedBy(ThreadLocalRandom.current().nextInt(500, 1000))
                 .dividedBy(1000);
+    }
+
+    /** Needs feature level 7. */
+    void enableSpanSweeps() {
+        sweepsSnapshotSpans = true;
     }
 
     long getFlushedIndex() {
@@ -184,7 +197,7 @@ final class StoreMaintenance {
         return environment.diskBudget.getMaxUnflushedBytes(environment.replicaCount.get());
     }
 
-    /** Both bounds are published checkpoints, so a wrong clock changes how much is retained but no answer (I2). */
+    /** Reads that compaction has passed are refused, so a wrong clock changes how much is retained but no answer (I2). */
     private void advanceBounds(long requestedFloorOpId, long checkpointId) {
         long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         long wallClockMillis = System.currentTimeMillis();
@@ -192,8 +205,14 @@ final class StoreMaintenance {
         if (resumeTimeline.recordCheckpoint(wallClockMillis, checkpointId)) {
             store.writeState(RESUME_TIMELINE, resumeTimeline.getSamples());
         }
+        StreamHead head = store.getHead();
+        operationTimeline.recordCheckpoint(monotonicMillis, head.lastOpId());
         bounds = new CompactionBounds(
                 horizonTimeline.findTrailingCheckpoint(monotonicMillis),
-                Math.max(requestedFloorOpId, resumeTimeline.findTrailingCheckpoint(wallClockMillis)));
+                Math.max(requestedFloorOpId, resumeTimeline.findTrailingCheckpoint(wallClockMillis)),
+                sweepsSnapshotSpans && head.hasIncompleteSnapshot()
+                        ? new SnapshotSpan(
+                                head.checkpointId(), operationTimeline.findTrailingCheckpoint(monotonicMillis))
+                        : SnapshotSpan.NONE);
     }
 }

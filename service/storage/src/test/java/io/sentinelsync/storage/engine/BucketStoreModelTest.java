@@ -53,6 +53,11 @@ class BucketStoreModelTest {
     private Random random;
     private ModelStream model;
 
+    /** Every span that a replica may have swept. */
+    private final Set<SnapshotSpan> spans = new HashSet<>();
+
+    private boolean hasLongSnapshots;
+
     @TempDir
     Path directory;
 
@@ -69,6 +74,20 @@ class BucketStoreModelTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void clientsMatchTheModelAtEveryCheckpoint(long seed) {
+        runRandomSteps(seed);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void clientsMatchTheModelWhileSnapshotSpansAreSwept(long seed) {
+        hasLongSnapshots = true;
+
+        runRandomSteps(seed);
+
+        assertThat(spans).anyMatch(span -> !span.isEmpty());
+    }
+
+    private void runRandomSteps(long seed) {
         random = new Random(seed);
         model = new ModelStream(seed);
         replicas.add(new Replica(directory.resolve("first")));
@@ -113,7 +132,7 @@ class BucketStoreModelTest {
                     0,
                     20);
         }
-        FeedEntry entry = model.commitEntry(random.nextInt(3) > 0);
+        FeedEntry entry = model.commitEntry(hasLongSnapshots ? random.nextInt(20) == 0 : random.nextInt(3) > 0);
         checkpoints.add(entry.head().checkpointId());
         replicas.forEach(Replica::catchUp);
     }
@@ -182,7 +201,9 @@ class BucketStoreModelTest {
 
     private void checkRefusal(ServiceException failure, long throughOpId) {
         assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(StorageError.READ_POINT_COMPACTED.name());
-        assertThat(throughOpId).isLessThan(getHighestBounds().horizonOpId());
+        if (spans.stream().noneMatch(span -> span.isDividedBy(throughOpId))) {
+            assertThat(throughOpId).isLessThan(getHighestBounds().horizonOpId());
+        }
     }
 
     private void copyPartition(Replica source, Replica target) {
@@ -242,6 +263,7 @@ class BucketStoreModelTest {
                     .head();
             assertThat(head.stored.count()).isEqualTo(rowCount);
             assertThat(head.unswept).isEqualTo(EntryTotals.ZERO);
+            assertThat(head.sweptSpan).isEqualTo(SnapshotSpan.NONE);
             totalRowCount += rowCount;
         }
         var collector = new PackCollector(replica.store);
@@ -364,7 +386,13 @@ class BucketStoreModelTest {
             long floorOpId = random.nextInt(20) == 0 ? chooseRecentCheckpoint(30) : 0;
             bounds = new CompactionBounds(
                     Math.max(bounds.horizonOpId(), chooseRecentCheckpoint(25)),
-                    Math.max(bounds.floorOpId(), floorOpId));
+                    Math.max(bounds.floorOpId(), floorOpId),
+                    hasLongSnapshots
+                            ? new SnapshotSpan(
+                                    store.getHead().checkpointId(),
+                                    store.getHead().lastOpId() - random.nextInt(20))
+                            : SnapshotSpan.NONE);
+            spans.add(bounds.snapshotSpan());
             compactor.compactBuckets(bounds, 1 + random.nextInt(BUCKET_COUNT), () -> random.nextInt(15) == 0);
             new SharedRowCollector(store).collectRows();
         }

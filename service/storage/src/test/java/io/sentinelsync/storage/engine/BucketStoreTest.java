@@ -25,6 +25,7 @@ import io.sentinelsync.stream.Operation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -401,6 +402,48 @@ class BucketStoreTest {
         compactStore(checkpointId, checkpointId);
 
         assertThat(syncClient(client)).isEmpty();
+    }
+
+    @Test
+    void deletesVersionsBetweenCheckpointsDuringEachSnapshot() {
+        int rowCount = 100;
+        long checkpointId = publishRows(rowCount);
+        var compactor = new Compactor(store);
+        var returningClient = new ModelClient(BUCKET);
+        syncClient(returningClient);
+        for (int snapshot = 0; snapshot < 2; snapshot++) {
+            for (int version = 0; version < 50; version++) {
+                IntStream.range(0, rowCount).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+                model.removeRow(BUCKET, version);
+                store.applyEntry(model.commitEntry(false));
+                bounds = new CompactionBounds(
+                        checkpointId,
+                        0,
+                        new SnapshotSpan(checkpointId, model.getHead().lastOpId()));
+                compactor.compactBuckets(bounds, Integer.MAX_VALUE);
+            }
+
+            BucketHead head = BucketHead.readFrom(store.getDatabase(), new BucketKeys(BUCKET));
+            assertThat(head.stored.count() + head.tail.size()).isLessThan(4L * rowCount);
+            // The served checkpoint is complete, and no point within the span is.
+            syncClient(new ModelClient(BUCKET));
+            long dividingOpId = checkpointId + 1;
+            assertThatThrownBy(() -> readPage(new ModelClient(BUCKET).getRange(), dividingOpId))
+                    .matches(failure -> ServiceException.hasCode(failure, StorageError.READ_POINT_COMPACTED));
+            checkpointId = publishCheckpoint();
+            assertThat(syncClient(returningClient)).doesNotContain(Operation.Kind.CLEAR);
+        }
+    }
+
+    @Test
+    void readsStoredHeadWithSweptSpan() {
+        byte[] stored = HexFormat.of().parseHex("00090000000107000009043202140203090432");
+
+        BucketHead head = BucketHead.decode(stored);
+
+        assertThat(head.sweptSpan).isEqualTo(new SnapshotSpan(3, 9));
+        assertThat(head.storedAfterSpanSweep).isEqualTo(new EntryTotals(4, 50));
+        assertThat(head.encode()).isEqualTo(stored);
     }
 
     @Test

@@ -14,12 +14,14 @@ import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.EngineLimits;
 import io.sentinelsync.storage.engine.PartitionSets;
+import io.sentinelsync.storage.engine.SnapshotSpan;
 import io.sentinelsync.stream.FeedEntry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,8 +82,44 @@ class StoreMaintenanceTest {
         }
     }
 
+    @Test
+    void sweepsSpanOnlyDuringSnapshotAndOnceEnabled(@TempDir Path directory) {
+        var model = new ModelStream(1);
+        try (var resources = new RocksResources(64 << 20);
+                BucketStore store = BucketStore.open(resources, directory, EngineLimits.DEFAULT);
+                var environment = createEnvironment(new DiskBudget(), resources, directory, Duration.ofMillis(1))) {
+            store.initializePartitions(PartitionSets.toBitSet(Set.of(Buckets.getPartition("manuals"))));
+            var maintenance = new StoreMaintenance(environment, store, failure -> {});
+            Function<Boolean, SnapshotSpan> applyEntry = publishes -> {
+                model.putRow("manuals", 0, 10);
+                store.applyEntry(model.commitEntry(publishes));
+                maintenance.startDueTasks(0, Long.MAX_VALUE);
+                // Lets compactionDelay pass.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+                maintenance.startDueTasks(0, Long.MAX_VALUE);
+                return maintenance.getBounds().snapshotSpan();
+            };
+
+            try {
+                assertThat(applyEntry.apply(false)).isEqualTo(SnapshotSpan.NONE);
+                maintenance.enableSpanSweeps();
+                assertThat(applyEntry.apply(true)).isEqualTo(SnapshotSpan.NONE);
+                assertThat(applyEntry.apply(false))
+                        .isEqualTo(new SnapshotSpan(
+                                model.getHead().checkpointId(), model.getHead().lastOpId()));
+            } finally {
+                awaitBackgroundTasks(environment);
+            }
+        }
+    }
+
     private static ReplicaEnvironment createEnvironment(
             DiskBudget diskBudget, RocksResources resources, Path directory) {
+        return createEnvironment(diskBudget, resources, directory, Duration.ofDays(10_000));
+    }
+
+    private static ReplicaEnvironment createEnvironment(
+            DiskBudget diskBudget, RocksResources resources, Path directory, Duration compactionDelay) {
         Duration interval = Duration.ofDays(10_000);
         return new ReplicaEnvironment(
                 null,
@@ -92,7 +130,7 @@ class StoreMaintenanceTest {
                 failure -> {},
                 null,
                 resources,
-                new StorageSettings(directory, 1, interval, interval, interval, 1, interval));
+                new StorageSettings(directory, 1, interval, compactionDelay, interval, 1, interval));
     }
 
     private static void awaitBackgroundTasks(ReplicaEnvironment environment) {
