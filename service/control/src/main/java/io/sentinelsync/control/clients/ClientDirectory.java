@@ -131,7 +131,8 @@ public final class ClientDirectory implements AutoCloseable {
             open.store().flushWrites();
             updatedAtNanos = System.nanoTime();
             if (prunesEntries) {
-                open.pruner().pruneEntries(new ClientQueries(cluster).createPeerReader(), nowMillis);
+                open.pruner()
+                        .pruneEntries(new ClientQueries(cluster).createPeerReader(), !streamTimes.isEmpty(), nowMillis);
             }
         } catch (ServiceException e) {
             closeStore();

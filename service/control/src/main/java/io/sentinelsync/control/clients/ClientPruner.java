@@ -33,10 +33,16 @@ final class ClientPruner {
         this.maxEntryBytes = maxEntryBytes;
     }
 
-    /** Continues the scan of the previous call. {@code peerReader} returns the entries of the other gateways that answer. */
-    void pruneEntries(Function<List<ClientKey>, List<ClientEntry>> peerReader, long nowMillis) {
+    /**
+     * Continues the scan of the previous call. {@code peerReader} returns the entries of the other gateways that answer.
+     *
+     * @param hasLaggingStream limits the scan to one batch. Refused clients then leave an entry at each attempt, and the catch-up needs the CPU time
+     */
+    void pruneEntries(
+            Function<List<ClientKey>, List<ClientEntry>> peerReader, boolean hasLaggingStream, long nowMillis) {
         int batchCount = 1;
         while (pruneBatch(peerReader, nowMillis) >= MIN_DELETED_COUNT
+                && !hasLaggingStream
                 && lastKey != null
                 && batchCount < MAX_BATCH_COUNT) {
             batchCount++;

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,7 +79,7 @@ class ClientListTest {
         }
 
         void pruneEntries(long maxEntryBytes) {
-            new ClientPruner(store, maxEntryBytes).pruneEntries(queries.createPeerReader(), nowMillis);
+            new ClientPruner(store, maxEntryBytes).pruneEntries(queries.createPeerReader(), false, nowMillis);
         }
 
         int countEntries() {
@@ -211,11 +210,8 @@ class ClientListTest {
 
     @Test
     void answersForAbsentAndDeletedClientsWithoutDatabase() {
-        IntFunction<ClientObservation[]> createClients = hours -> IntStream.range(0, 1000)
-                .mapToObj(index -> createOffline("user" + index, getHoursAgo(hours)))
-                .toArray(ClientObservation[]::new);
-        gateways.get(0).recordClients(nowMillis, createClients.apply(5));
-        gateways.get(1).recordClients(nowMillis, createClients.apply(4));
+        gateways.get(0).recordClients(nowMillis, createOfflineClients(1000, 5));
+        gateways.get(1).recordClients(nowMillis, createOfflineClients(1000, 4));
 
         gateways.forEach(gateway -> gateway.pruneEntries(Long.MAX_VALUE));
 
@@ -223,6 +219,25 @@ class ClientListTest {
         assertThat(gateways)
                 .extracting(gateway -> gateway.store.getReadKeyCount())
                 .containsExactly(0L, 1000L, 0L);
+    }
+
+    @Test
+    void prunesOneBatchWhileStreamLags() {
+        Gateway gateway = gateways.get(0);
+        gateway.recordClients(nowMillis, createOfflineClients(10_000, 5));
+        gateways.get(1).recordClients(nowMillis, createOfflineClients(10_000, 4));
+
+        new ClientPruner(gateway.store, Long.MAX_VALUE)
+                .pruneEntries(gateway.queries.createPeerReader(), true, nowMillis);
+
+        assertThat(gateways.get(1).store.getReadKeyCount()).isEqualTo(2000);
+        assertThat(gateway.countEntries()).isEqualTo(8000);
+    }
+
+    private ClientObservation[] createOfflineClients(int clientCount, int ageHours) {
+        return IntStream.range(0, clientCount)
+                .mapToObj(index -> createOffline("user" + index, getHoursAgo(ageHours)))
+                .toArray(ClientObservation[]::new);
     }
 
     @Test
