@@ -189,7 +189,7 @@ class AdmissionQueueTest {
     void admitsWaitingUsersOnceTheyAreRoutedToWorkingStream() {
         simulation.deliverMessages();
         simulation.cluster.removeQuorum(simulation.firstStream);
-        List<SimulatedClient> clients = connectClients("user", MIN_SLOT_COUNT, 0);
+        List<SimulatedClient> clients = connectClients("user", 4 * MIN_SLOT_COUNT, 0);
         simulation.deliverMessages();
 
         simulation.cluster.replaceStream(1);
