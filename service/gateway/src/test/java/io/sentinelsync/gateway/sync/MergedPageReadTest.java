@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,13 +28,11 @@ class MergedPageReadTest {
     }
 
     @Test
-    void readsRowsOfManyClientsInFewCalls() {
-        int previousCount = simulation.cluster.getPageCallCount();
-
-        connectClients();
+    void readsRowsOf60ClientsInTwoCalls() {
+        int previousCount = connectClientsTogether();
 
         assertThat(clients).allMatch(MergedPageReadTest::hasNewRow);
-        assertThat(simulation.cluster.getPageCallCount() - previousCount).isLessThan(CLIENT_COUNT / 3);
+        assertThat(simulation.cluster.getPageCallCount() - previousCount).isEqualTo(2);
     }
 
     @Test
@@ -41,7 +40,7 @@ class MergedPageReadTest {
         simulation.cluster.maxAdvancedRangeCount = 1;
         int previousCount = simulation.cluster.countPageReads("jobs");
 
-        connectClients();
+        connectClientsTogether();
         simulation.advanceTime(10_000);
 
         assertThat(clients).allMatch(MergedPageReadTest::hasNewRow);
@@ -52,7 +51,7 @@ class MergedPageReadTest {
     void servesOtherClientsWhileOneBucketIsUnavailable() {
         simulation.cluster.hasUnavailablePages = bucket -> bucket.contains("jobs") && bucket.contains("user30");
 
-        connectClients();
+        connectClientsTogether();
 
         assertThat(clients).allMatch(client -> hasNewRow(client) != client.userId.equals("user30"));
     }
@@ -65,6 +64,20 @@ class MergedPageReadTest {
     private void connectClients() {
         clients.forEach(client -> client.connectTo(simulation.actors.get(0)));
         simulation.deliverMessages();
+    }
+
+    /** Loads all data buckets at one instant, whatever the model's delays. Returns the number of page calls before it. */
+    private int connectClientsTogether() {
+        CompletableFuture<Void> lookupReplies = simulation.cluster.holdStorageReplies();
+        connectClients();
+        CompletableFuture<Void> summaryReplies = simulation.cluster.holdStorageReplies();
+        lookupReplies.complete(null);
+        simulation.deliverMessages();
+        int pageCallCount = simulation.cluster.getPageCallCount();
+        simulation.cluster.holdStorageReplies().complete(null);
+        summaryReplies.complete(null);
+        simulation.deliverMessages();
+        return pageCallCount;
     }
 
     private static boolean hasNewRow(SimulatedClient client) {
