@@ -226,11 +226,12 @@ class ClientListTest {
         Gateway gateway = gateways.get(0);
         gateway.recordClients(nowMillis, createOfflineClients(10_000, 5));
         gateways.get(1).recordClients(nowMillis, createOfflineClients(10_000, 4));
+        long previousCount = gateways.get(1).store.getReadKeyCount();
 
         new ClientPruner(gateway.store, Long.MAX_VALUE)
                 .pruneEntries(gateway.queries.createPeerReader(), true, nowMillis);
 
-        assertThat(gateways.get(1).store.getReadKeyCount()).isEqualTo(2000);
+        assertThat(gateways.get(1).store.getReadKeyCount() - previousCount).isEqualTo(2000);
         assertThat(gateway.countEntries()).isEqualTo(8000);
     }
 
