@@ -34,3 +34,21 @@ Operations stay a function of the source's order, whatever the cache holds. A wr
 source's writes, and finds that planted defect.
 
 On MongoDB with one node, an `updateMany` of 20,000 documents logged 0 operations for an unselected field, and 20,000 for a selected one. The cost of the extra reads for the main workload was not measured.
+
+## After the pipelined cursor
+
+[That cursor](../source/pipelined-cursor.md) is not used on MongoDB, where the server's threads are the limit and not the connection. Four concurrent updates of 1,000,000 documents in all ran with MongoDB 7.0 and three nodes on the same six cores.
+The source used 3.6 to 4 of them, and the service about two. The median confirmation in each update of a run, in seconds and in the order of the runs:
+
+| Build | Medians | The machine's load average |
+|---|---|---|
+| 36254ada | 7.5; 5.3; 6.1 | 33 to 43 |
+| c1279e0c | 11.7; 8.1; 6.2 | 110 to 116 |
+| c1279e0c | 12.7; 9.1 | 115 to 157 |
+| 36254ada | 9.0; 6.2 | 128 to 173 |
+| c1279e0c | 8.9 | Not recorded |
+
+**The later build was slower in most updates, and we did not find out why.** It has many other changes, and the machine was busy. In the last run the third spool opened no cursor, so the longer stay of a stand-in is not the cause there.
+
+The confirmations wait for the readers' lag. In the last run, 4 s of it arose within the first seconds, while the readers reopened as split cursors and delivered no new bump. It then grew slowly, because the source had no spare core for their eight threads.
+Splitting without that pause would be the next step. The target of 1 s is missed.

@@ -67,3 +67,14 @@ The benchmark rated five runs invalid and one failed; that workload limits the p
 | The highest median of `delivery` in one second, in s | 5.4; 5.3; 5.1 | 0.04; 1.2; 0.04 |
 
 The application's repeated writes kept the simulator saturated for those 6 s, with a median write of 170 to 440 ms, so the source now sets that time. The proxy adds no round trip, and the steady latencies did not change.
+
+## At the full peak
+
+In one run on many machines, the readers were current about 20 s after the source had recovered from its failover, and all streams about 10 s later. A reader fetched up to 75 MB/s, and about 30 to 50 MB/s on a machine that was 90% busy.
+After a restart of all nodes, the streams were the limit. Nearly all read their backlog from one spool, because a stream with a backlog never changes over. In a throwaway program on a busy machine, twelve streams cost a spool about 0.95 cores for each multiple of the peak's
+write rate: 55% to decode each block once for each stream, and 45% to compress the replies. Dividing those reads between the readers, and sharing the decoded blocks, were not built.
+
+## The workload with lagging readers
+
+`lagging-readers.yaml` limited each connection, which would no longer have made a reader lag. It now limits each node's connections together. One run of each build on six cores had no violation and no re-snapshot, and `delivery` reached 7.2 s against 6.7 s before.
+The benchmark rated both invalid for the source's latency. The confirmations' p99 in the last 15 s was 733 ms, above the limit of 500, against 162 ms before. That was not repeated on a quiet machine.
