@@ -12,6 +12,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A check after every bump](source/check-after-bump.md)
 - [Which database a node may use](source/database-identity.md)
 - [Fitting the adapter to the DocumentDB engine and to long oplog scans](source/documentdb-engine.md)
+- [The writer follows a bump with its round](source/follow-up-rounds.md)
 - [The sentinel records generations of the metadata](source/metadata-generations.md)
 - [The filter and the parts of a MongoDB cursor](source/mongodb-cursor-filter.md)
 - [One cursor on several sockets](source/pipelined-cursor.md)
@@ -37,10 +38,13 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Ingest: evidence instead of timers](replication/ingest-evidence.md)
 - [Ingest: two cursors and three spools](replication/ingest.md)
 - [Memory for items that exceed a stream shard's share](replication/oversized-items.md)
+- [What the `spool` stage consists of at the peak](replication/poll-window.md)
+- [Moving the rest of a range to further channels](replication/range-moves.md)
 - [One timer for the reload wait](replication/reload-timer.md)
 - [A drop can be the start of a reload](replication/reload-wait.md)
 - [Replication protocol and its simulation](replication/replication-protocol.md)
 - [Snapshot and catch-up throughput](replication/replication-throughput.md)
+- [A restarted reader, and its stand-in](replication/restarted-reader.md)
 - [Queries of a scan](replication/scan-queries.md)
 - [Scoped snapshots, and one scan on all nodes](replication/shared-scans.md)
 - [One spool poll for all streams of a node](replication/shared-spool-reads.md)
@@ -86,6 +90,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 ### Gateways, clients and the load balancer
 
 - [Holding connects instead of refusing them](gateway/admission-queue.md)
+- [Batching the work of reconnections, and the cost of waiting clients](gateway/batched-connects.md)
 - [Limits on one client](gateway/client-limits.md)
 - [Reading a stream that has several shards](gateway/common-checkpoint-reads.md)
 - [The cost of reconnections, and isolation](gateway/cost-of-reconnections.md)
@@ -269,6 +274,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The reload wait stops confirmations for hours, or ends during a load](bugs/replication/bug-reload-wait-guesses-wrong.md)
 - [A repeated or omitted event left an old version](bugs/replication/bug-repeated-event-in-open-cursor.md)
 - [`StreamResnapshotting` missed a short re-snapshot under a new leader](bugs/replication/bug-resnapshot-alert-missed.md)
+- [A re-snapshot under the peak's writes crawled through its last range](bugs/replication/bug-resnapshot-crawls-behind-inserts.md)
 - [A node that restarted without a metadata quorum started no reader](bugs/replication/bug-restart-without-quorum-starts-no-reader.md)
 - [After a restore, the client of a later stream got a lower checkpoint](bugs/replication/bug-restored-metadata-lacks-stream.md)
 - [A resumed stream publishes the load that its pause enclosed in parts](bugs/replication/bug-resume-publishes-paused-load.md)
@@ -311,6 +317,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A gateway's recent rows kept their whole log entries on the heap](bugs/storage/bug-rows-retain-log-entries.md)
 - [The scrubber never left a busy queue](bugs/storage/bug-scrubber-stuck-in-queue.md)
 - [The end of an ordinary snapshot was reported as `STORAGE_LAGGING`](bugs/storage/bug-snapshot-end-reports-storage-lag.md)
+- [Updates during a re-snapshot filled the disk that it needed](bugs/storage/bug-snapshot-keeps-every-version.md)
 - [A user who was granted a bucket could download its replaced and deleted rows](bugs/storage/bug-superseded-rows-reach-new-reader.md)
 - [`verify` filled the disk](bugs/storage/bug-verification-fills-disk.md)
 - [`verify` could not find documents that the snapshot's scan omits](bugs/storage/bug-verify-shares-snapshot-scan.md)
