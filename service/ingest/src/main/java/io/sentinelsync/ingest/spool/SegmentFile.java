@@ -1,7 +1,6 @@
 package io.sentinelsync.ingest.spool;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryWriter;
@@ -213,13 +212,17 @@ public final class SegmentFile {
 
     /** Returns the last known block that precedes those which satisfy {@code condition}. */
     private Block findSearchStart(Predicate<Block> condition) {
-        Block indexed = Iterables.find(Lists.reverse(indexedBlocks), block -> !condition.test(block), Block.START);
+        Block indexed = Lists.reverse(indexedBlocks).stream()
+                .filter(condition.negate())
+                .findFirst()
+                .orElse(Block.START);
         Block recent = searchStart;
         return recent.offset() > indexed.offset() && !condition.test(recent) ? recent : indexed;
     }
 
     private boolean isDueForIndex(Block block) {
-        return block.offset() >= Iterables.getLast(indexedBlocks).offset() + INDEX_INTERVAL_BYTES;
+        List<Block> blocks = indexedBlocks;
+        return block.offset() >= blocks.get(blocks.size() - 1).offset() + INDEX_INTERVAL_BYTES;
     }
 
     private synchronized void addToIndex(Block block) {
