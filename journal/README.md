@@ -377,6 +377,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A deployment during a drain founded a log with two members](bugs/cluster/bug-two-member-log-during-drain.md)
 - [The outage of the URI's only seed stopped later scans and cursors](bugs/cluster/bug-unreachable-seed.md)
 - [A leader whose disk hung before its first commit never handed over](bugs/cluster/bug-unready-leader-with-hung-disk.md)
+- [After a restart of all nodes, leaders stayed on slow nodes](bugs/cluster/bug-unverified-metadata-leader-never-moves.md)
 - [A node with a TLS key of another certificate was ready and healthy](bugs/cluster/bug-wrong-tls-key-is-healthy.md)
 
 ### Gateways, clients and the load balancer

@@ -84,7 +84,7 @@ final class RatisLog implements ReplicatedLog {
 
     @Override
     public boolean isReducingBacklog() {
-        return group.isUnverified() || group.getStateMachine().isReducingBacklog();
+        return group.getStateMachine().isReducingBacklog();
     }
 
     @Override

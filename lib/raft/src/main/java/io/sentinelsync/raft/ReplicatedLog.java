@@ -83,10 +83,7 @@ public interface ReplicatedLog extends AutoCloseable {
     /** See {@link LogStateMachine#isBulkLoading}. */
     boolean isBulkLoading();
 
-    /**
-     * Returns whether a successor would have to repeat this leader's work: see {@link LogStateMachine#isReducingBacklog}. That also
-     * holds while {@link #isRecoveryUnverified}, because each leader verifies a recovery from the start.
-     */
+    /** See {@link LogStateMachine#isReducingBacklog}. */
     boolean isReducingBacklog();
 
     /** Returns true if every member is empty and none may found the group, so that it cannot start. */

@@ -292,9 +292,9 @@ class RestartTest {
             group.awaitConvergence();
             ReplicatedLog leader = group.getNode(group.awaitLeader()).log();
             assertThat(leader.isRecoveryUnverified()).isTrue();
-            assertThat(leader.isReducingBacklog()).isTrue();
-            leader.markRecoveryVerified();
+            // The metadata's log is never verified, and its leader must still leave a slow node.
             assertThat(leader.isReducingBacklog()).isFalse();
+            leader.markRecoveryVerified();
             await().until(() -> !group.getNode(1).log().isRecoveryUnverified()
                     && !group.getNode(2).log().isRecoveryUnverified());
         }
