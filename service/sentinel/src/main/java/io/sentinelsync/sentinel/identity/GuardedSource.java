@@ -48,6 +48,8 @@ public final class GuardedSource {
     private Runnable selectCheck(String methodName, Runnable defaultCheck) {
         return switch (methodName) {
             case "close", "getConnectionGeneration", "isSharded", "equals", "hashCode", "toString" -> () -> {};
+            // These use no connection, and their caller must not block on a verification.
+            case "setReadAhead", "hasRequestedEvents" -> () -> {};
             // These return no data, and checkSource must be able to report why no marker can be written.
             case "hasAdvanced", "listMembers", "getClockOffset", "checkSource" -> guard::throwIfRefused;
             case "readSentinel", "openSharedCursor", "writeMarker", "hasMarker", "deleteMarker" ->

@@ -455,6 +455,24 @@ class SentinelServiceTest {
         assertThat(requester.service.isReady()).isTrue();
     }
 
+    /** Their caller is an I/O thread, which a verification would block while it waits for replies on such threads. */
+    @Test
+    void verifiesNoConnectionInCursorMethodsThatMustNotBlock() {
+        confirmRequest(1);
+        ChangeCursor unguarded = Reflection.newProxy(ChangeCursor.class, (proxy, method, arguments) -> false);
+        ChangeCursor cursor = requester
+                .service
+                .guardSource(Reflection.newProxy(Source.class, (proxy, method, arguments) -> unguarded))
+                .openCursor(null, CollectionFilter.NONE, null);
+        nodes.subList(0, 2).forEach(Node::stopNode);
+
+        requester.store.connectionGeneration = 1;
+
+        cursor.setReadAhead(true);
+        assertThat(cursor.hasRequestedEvents()).isFalse();
+        assertThatThrownBy(cursor::fetchBatch).hasMessageContaining("too few replicators");
+    }
+
     @Test
     void verifiesConnectionWithoutFailedNodes() {
         confirmRequest(1);
