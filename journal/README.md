@@ -215,6 +215,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [On DocumentDB, a replicated queue halved the tolerated lag](bugs/source/bug-queue-doubles-lag.md)
 - [Read-time images: an outdated read verified sentinel events, and a checkpoint can be torn](bugs/source/bug-read-time-images.md)
 - [A DocumentDB source that was rebuilt with its sentinel stalled every stream](bugs/source/bug-rebuild-keeps-sentinel.md)
+- [A reconnection to the source could deadlock a reader's node](bugs/source/bug-reconnection-deadlocks-reader.md)
 - [A node that reconnected to a copy answered one request early](bugs/source/bug-reconnection-to-copy.md)
 - [A refused node verified itself once its peers had failed](bugs/source/bug-refused-node-verifies-itself.md)
 - [Refused nodes stopped a healthy one after a restart of the source](bugs/source/bug-refused-nodes-block-verification.md)

@@ -43,7 +43,7 @@ Twelve nodes on three cores restart under 12,500 clients. A run ends when a quar
 | 36254ada again | 104 | 134 | 18 | 53 | 13 | 0 |
 | 2e165db9 again, at a load average of about 100 | 119 | **Over 150** | 1 | 13 | 3 | 0 |
 
-The rule against a move before the verification showed no gain and [caused a bug](../bugs/cluster/bug-unverified-metadata-leader-never-moves.md), so it was removed again.
+The two rules against moves showed no gain and [caused bugs](../bugs/cluster/bug-unverified-metadata-leader-never-moves.md), so they were removed again.
 
 The remaining time is CPU: 30 to 40 s until the nodes listen, and then a backlog that gets under half of each core, while the gateways use the rest for their compilers and their waiting clients.
 **So the leaders stay, but the limit is not always met.** In the last run, 1,390 clients were served after 150 s. Calls between the full nodes failed for tens of seconds, probably because their two data loops each had

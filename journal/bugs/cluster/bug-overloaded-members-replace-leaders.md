@@ -5,7 +5,7 @@
 - **Cause.** Elections, step-downs and hand-overs assumed that another member would do better, although all had the same delays. Each new leader waited for a barrier of its own behind the backlog.
   The coordinator also moved leaders whose lag was still rising. It found each node slow that led, so one node ended up with nearly all leaders.
 - **Fix.** A member tolerates a silence or fault of three times its own node's longest recent delay. A leader without a quorum stays while the other voters cannot form a majority. Ratis's own step-downs
-  no longer precede these rules, and a new leader counts silence from the start of its term. No leader is moved while most replicators are slow.
+  no longer precede these rules, and a new leader counts silence from the start of its term.
   [The options, results and cost](../../cluster/leaders-under-overload.md).
 - **Tests.** `OverloadedGroupTest`, `LocalDelayTrackerTest`, `LeaderWatchdogTest.handsOverOnlyAfterFaultThatOutlastsTheToleratedTicks`, `LeaderMovePlannerTest.movesNothingWhileMostNodesAreSlow`, and
   `RestartTest.bareMajorityResumesUnverifiedWhenSecondMemberRestartsIntact`. Ratis's step-down after a pause needs a stopped process, so only the measurement shows its removal.

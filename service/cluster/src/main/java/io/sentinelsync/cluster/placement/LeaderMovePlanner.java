@@ -3,7 +3,6 @@ package io.sentinelsync.cluster.placement;
 import io.sentinelsync.cluster.metadata.MetadataPlacement;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.NodeRecord;
-import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.metadata.SlowNodes;
 import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
@@ -38,8 +37,7 @@ final class LeaderMovePlanner {
     /** Returns the move to make now, if any. The previous one must have succeeded or failed before {@code reports} were requested. */
     Optional<Move> planMove(MetadataView metadata, Map<NodeId, List<LedGroup>> reports, long nowNanos) {
         movedAtNanosByGroup.values().removeIf(movedAtNanos -> nowNanos - movedAtNanos >= RETRY_DELAY.toNanos());
-        if (isMajoritySlow(metadata)
-                || lastGroupId.filter(groupId -> isSettling(groupId, reports)).isPresent()) {
+        if (lastGroupId.filter(groupId -> isSettling(groupId, reports)).isPresent()) {
             return Optional.empty();
         }
         LeaderPlanner planner = createPlanner(metadata, reports);
@@ -53,17 +51,6 @@ final class LeaderMovePlanner {
         lastGroupId = move.map(Move::groupId);
         lastGroupId.ifPresent(groupId -> movedAtNanosByGroup.put(groupId, nowNanos));
         return move;
-    }
-
-    /** Then the load makes whichever node leads slow, and moves would collect all leaders on the remaining nodes. */
-    private static boolean isMajoritySlow(MetadataView metadata) {
-        List<NodeRecord> replicators = metadata.list(NodeRecord.TABLE).stream()
-                .filter(node -> node.hasRole(Role.REPLICATOR))
-                .toList();
-        long slowCount = replicators.stream()
-                .filter(node -> SlowNodes.isSlow(metadata, node.id()))
-                .count();
-        return 2 * slowCount > replicators.size();
     }
 
     private boolean isSettling(long groupId, Map<NodeId, List<LedGroup>> reports) {

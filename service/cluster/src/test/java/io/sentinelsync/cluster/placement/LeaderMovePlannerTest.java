@@ -96,13 +96,6 @@ class LeaderMovePlannerTest {
         assertThat(planMove()).isEmpty();
     }
 
-    @Test
-    void movesNothingWhileMostNodesAreSlow() {
-        markSlow(FIRST);
-
-        assertThat(planMove()).isEmpty();
-    }
-
     private void markSlow(NodeId nodeId) {
         metadata.update((view, changes) -> SlowNodes.setSlow(view, changes, nodeId, true))
                 .join();
