@@ -7,7 +7,7 @@
 - **Fix.** A member tolerates a silence or fault of three times its own node's longest recent delay. A leader without a quorum stays while the other voters cannot form a majority. Ratis's own step-downs
   no longer precede these rules, and a new leader counts silence from the start of its term.
   [The options, results and cost](../../cluster/leaders-under-overload.md).
-- **Tests.** `OverloadedGroupTest`, `LocalDelayTrackerTest`, `LeaderWatchdogTest.handsOverOnlyAfterFaultThatOutlastsTheToleratedTicks`, `LeaderMovePlannerTest.movesNothingWhileMostNodesAreSlow`, and
+- **Tests.** `OverloadedGroupTest`, `LocalDelayTrackerTest`, `LeaderWatchdogTest.handsOverOnlyAfterFaultThatOutlastsTheToleratedTicks`, and
   `RestartTest.bareMajorityResumesUnverifiedWhenSecondMemberRestartsIntact`. Ratis's step-down after a pause needs a stopped process, so only the measurement shows its removal.
 - **Still open.** The recovery is bound by the CPU. One of six runs missed its limit of 150 s, with one step-down.
 - **Cost.** After a delay of all followers, a hung leader is replaced later, by up to 5 s. A slow node keeps a stream until it has verified a restart.
