@@ -7,6 +7,7 @@ One machine holds a tenth of the peak's clients, has no packet loss and no limit
 1. Does the cluster now survive a lost zone and a restart of all nodes with 400,000 clients, with and without the shipped HAProxy? Release 0.6 did not.
 2. How long do the streams need to catch up after a source failover of 12 s, and what limits them?
 3. Where does a confirmation's time go at the peak, before and after this release's work on speed?
+4. Does the new reader fall behind where that of 0.6 keeps up, on the same machines? Does the cluster recover from a source outage of two minutes and from a rolling restart?
 
 ## Method
 
