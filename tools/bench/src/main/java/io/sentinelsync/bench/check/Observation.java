@@ -23,6 +23,9 @@ public sealed interface Observation {
     /** The schedule brings the tablet online. */
     record SessionStarted(int tablet, long timeMicros, boolean hasQueuedWrites) implements OfTablet {}
 
+    /** The tablet requests a sync stream, and has no other. */
+    record StreamRequested(int tablet) implements OfTablet {}
+
     /** The schedule takes the tablet offline. */
     record SessionEnded(int tablet) implements OfTablet {}
 

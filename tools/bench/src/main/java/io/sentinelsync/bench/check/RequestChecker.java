@@ -135,7 +135,7 @@ final class RequestChecker {
         return queuedWritesConfirmedMicros;
     }
 
-    void reportLostAnswers(int stream) {
+    void reportPendingRequests(int stream, Invariant invariant) {
         for (PendingRequest pending : pendingRequests) {
             RequestAnswered answer = pending.answer;
             String cause = answer == null
@@ -145,7 +145,7 @@ final class RequestChecker {
                                     answer.writeCheckpoint(),
                                     lastCheckpoint == null ? 0 : lastCheckpoint.writeCheckpoint());
             findings.recordViolation(
-                    Invariant.NO_LOST_ANSWER,
+                    invariant,
                     tablet,
                     pending.request.timeMicros(),
                     "The checkpoint request first sent to node=%s %s.".formatted(pending.request.node(), cause));

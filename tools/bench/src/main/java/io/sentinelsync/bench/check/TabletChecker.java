@@ -9,6 +9,7 @@ import io.sentinelsync.bench.check.Observation.RequestAnswered;
 import io.sentinelsync.bench.check.Observation.RequestIssued;
 import io.sentinelsync.bench.check.Observation.SessionEnded;
 import io.sentinelsync.bench.check.Observation.SessionStarted;
+import io.sentinelsync.bench.check.Observation.StreamRequested;
 import io.sentinelsync.bench.check.Observation.ViolationFound;
 import io.sentinelsync.bench.fleet.Fleet;
 import io.sentinelsync.bench.fleet.Keys;
@@ -42,6 +43,9 @@ final class TabletChecker {
     private @Nullable SliceState partialState;
 
     private boolean hasUnknownState;
+
+    /** Whether the tablet's last request for a sync stream has yet to complete a checkpoint. */
+    private boolean awaitsAdmission;
 
     TabletChecker(int tablet, Fleet fleet, SourceModel source, CheckListener findings) {
         this.tablet = tablet;
@@ -84,6 +88,8 @@ final class TabletChecker {
             }
         } else if (observation instanceof SessionStarted session) {
             deliveries.startSession(session);
+        } else if (observation instanceof StreamRequested) {
+            awaitsAdmission = true;
         } else if (observation instanceof SessionEnded) {
             deliveries.endSession();
             requests.interruptRequests();
@@ -163,6 +169,7 @@ final class TabletChecker {
         }
         state = matched;
         partialState = null;
+        awaitsAdmission = false;
         checkpointId = checkpoint.checkpointId();
         checkpointMicros = checkpoint.timeMicros();
         deliveries.measureCheckpoint(checkpoint, buckets, previous, matched);
@@ -228,10 +235,15 @@ final class TabletChecker {
         if (hasUnknownState) {
             return;
         }
-        requests.reportLostAnswers(getStream());
+        requests.reportPendingRequests(
+                getStream(), awaitsAdmission ? Invariant.FINAL_ADMISSION : Invariant.NO_LOST_ANSWER);
         deliveries.recordUnfinishedCatchUp(getStream());
         findDivergence(finalStreams).ifPresent(message -> {
-            findings.recordViolation(Invariant.FINAL_CONVERGENCE, tablet, nowMicros, message);
+            findings.recordViolation(
+                    awaitsAdmission ? Invariant.FINAL_ADMISSION : Invariant.FINAL_CONVERGENCE,
+                    tablet,
+                    nowMicros,
+                    message);
             if (state != null) {
                 deliveries.recordUndeliveredChanges(state);
             }

@@ -29,6 +29,7 @@ final class StreamTracker {
     private boolean hasPreviousPoll;
     private long resnapshotCount;
     private long scannedBytes;
+    private long stagedBytes;
     private long tokenErrorCount;
     private long snapshotStartMicros;
     private long scannedBytesAtStart;
@@ -85,9 +86,13 @@ final class StreamTracker {
         if (hasNewResnapshot || !state.equals("streaming")) {
             recordStatusDelays(nowMicros);
         }
+        // A held staging stays in status after its scan, and must not explain a later one.
+        long newStagedBytes = status.path("staging").path("scannedBytes").asLong();
+        boolean hasStagedProgress = newStagedBytes > 0 && newStagedBytes != stagedBytes;
+        stagedBytes = newStagedBytes;
         boolean isSnapshotVisible =
                 hasNewResnapshot || state.endsWith("snapshotting") || (wasSnapshotVisible && state.equals("stalled"));
-        if (!hasPreviousPoll || isSnapshotVisible || wasSnapshotVisible) {
+        if (!hasPreviousPoll || isSnapshotVisible || wasSnapshotVisible || hasStagedProgress) {
             lastVisibleSnapshotMicros = nowMicros;
             unexplainedScanMicros = 0;
         } else if (newScannedBytes > scannedBytes

@@ -187,6 +187,7 @@ public final class Tablet {
                     Map.of("buckets", store.startConnection(), "client_id", getClientId(), "raw_data", true);
             connection = new SyncResponseHandler(this, route, new LineParser(group.getFleet(), store));
             connection.sendRequest(Json.encode(body).toArray());
+            group.addObservation(new Observation.StreamRequested(index));
             group.getMeasurements().addCount(Counter.CONNECTIONS, 1);
         }
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Parses {@code pass_criteria}. */
 record CriteriaParser(Scaling scaling, LoadParser loadParser, List<String> collectionNames, List<String> streamNames) {
@@ -29,10 +30,19 @@ record CriteriaParser(Scaling scaling, LoadParser loadParser, List<String> colle
         return new PassCriteria(
                 hasAllInvariants
                         ? DEFAULT_CRITERIA.invariants()
-                        : criteria.readList("invariants", value -> value.asEnum(Invariant.class)),
+                        : addFinalAdmission(criteria.readList("invariants", value -> value.asEnum(Invariant.class))),
                 required,
                 allowed,
                 criteria.readList("limits", this::parseLimit));
+    }
+
+    /** A tablet without a sync stream violates FINAL_ADMISSION instead of these two, so either implies it. */
+    private static List<Invariant> addFinalAdmission(List<Invariant> listed) {
+        return listed.contains(Invariant.NO_LOST_ANSWER) || listed.contains(Invariant.FINAL_CONVERGENCE)
+                ? Stream.concat(listed.stream(), Stream.of(Invariant.FINAL_ADMISSION))
+                        .distinct()
+                        .toList()
+                : listed;
     }
 
     private Limit parseLimit(YamlValue entry) {

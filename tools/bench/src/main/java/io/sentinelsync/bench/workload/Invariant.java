@@ -9,5 +9,6 @@ public enum Invariant implements FormatName {
     EXACTLY_ONCE_IN_ORDER,
     SLICE_ISOLATION,
     FINAL_CONVERGENCE,
-    NO_SILENT_RESNAPSHOT
+    NO_SILENT_RESNAPSHOT,
+    FINAL_ADMISSION
 }

@@ -3,6 +3,7 @@ package io.sentinelsync.bench.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sentinelsync.bench.EpochClock;
 import io.sentinelsync.bench.TestWorkloads;
 import io.sentinelsync.bench.fleet.Fleet;
@@ -63,6 +64,20 @@ class StreamTrackerTest {
     }
 
     @Test
+    void acceptsScanOfStagedRulesOnlyWhileStatusShowsItsProgress() {
+        recordStagedPoll(30, 1000, 2000);
+        recordStagedPoll(50, 2000, 3000);
+        recordStagedPoll(70, 2000, 3000);
+        recordStagedPoll(90, 2000, 3000);
+        assertThat(measurements.hasViolations()).isFalse();
+
+        recordStagedPoll(91, 2000, 4000);
+        tracker.finishTracking();
+
+        assertThat(measurements.createTotals().violationCounts()).isEqualTo(Map.of(Invariant.NO_SILENT_RESNAPSHOT, 1L));
+    }
+
+    @Test
     void recordsUnnoticedSentinelDamageAsInfinite() {
         tracker.recordFault(ActionKind.DAMAGE_SENTINEL, EpochClock.toMicros(30));
         recordPoll(40, "streaming", 0, 1000, 0);
@@ -75,6 +90,12 @@ class StreamTrackerTest {
     private void recordPoll(double second, String state, int resnapshotCount, long scannedBytes, long tokenErrorCount) {
         JsonNode status = Json.MAPPER.createObjectNode().put("state", state).put("resnapshotCount", resnapshotCount);
         tracker.recordPoll(status, scannedBytes, tokenErrorCount, EpochClock.toMicros(second));
+    }
+
+    private void recordStagedPoll(double second, long stagedBytes, long scannedBytes) {
+        ObjectNode status = Json.MAPPER.createObjectNode().put("state", "streaming");
+        status.putObject("staging").put("scannedBytes", stagedBytes);
+        tracker.recordPoll(status, scannedBytes, 0, EpochClock.toMicros(second));
     }
 
     private double getMean(Metric metric) {

@@ -229,6 +229,10 @@ final class CheckedTablet implements CheckListener {
         checker.checkObservation(new Observation.RequestAnswered(0, writeTag, checkpointId, nowMicros));
     }
 
+    void requestStream() {
+        checker.checkObservation(new Observation.StreamRequested(0));
+    }
+
     void endSession() {
         checker.checkObservation(new Observation.SessionEnded(0));
     }

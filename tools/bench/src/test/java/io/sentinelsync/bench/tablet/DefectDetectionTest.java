@@ -305,7 +305,18 @@ class DefectDetectionTest {
     }
 
     @Test
+    void detectsTabletWhoseLastStreamCompletedNoCheckpoint() {
+        long tag = tablet.writeDocument("orders", 0, 0);
+        tablet.requestCheckpoint(tag);
+        tablet.requestStream();
+
+        assertThat(tablet.finishRun()).containsExactly(Invariant.FINAL_ADMISSION, Invariant.FINAL_ADMISSION);
+        assertThat(tablet.getValues(Metric.CONFIRMATION_MS)).containsExactly(Double.POSITIVE_INFINITY);
+    }
+
+    @Test
     void detectsAnswerWhoseCheckpointNeverArrives() {
+        tablet.requestStream();
         long tag = tablet.writeDocument("orders", 0, 0);
         tablet.requestCheckpoint(tag);
         tablet.answerRequest(tag, tablet.sendCheckpoint() + 1);
