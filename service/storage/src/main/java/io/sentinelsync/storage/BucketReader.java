@@ -1,5 +1,6 @@
 package io.sentinelsync.storage;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,14 @@ import java.util.concurrent.CompletableFuture;
  * StorageError#STORAGE_UNAVAILABLE} if no replica of a bucket answered within a few seconds.
  */
 public interface BucketReader {
+    Duration LEASE_DURATION = Duration.ofSeconds(30);
+
+    /**
+     * Asks every replica of {@code buckets} to keep them readable at {@code point} for {@link #LEASE_DURATION}. Reads can still fail
+     * with READ_POINT_COMPACTED, if a replica misses the request or lacks the disk space.
+     */
+    void leaseBuckets(ReadPoint point, List<String> buckets);
+
     /** Returns the summary of each of {@code buckets}, in order. A bucket without operations has the empty summary. */
     CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets);
 

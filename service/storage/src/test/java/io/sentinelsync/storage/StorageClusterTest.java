@@ -101,6 +101,38 @@ class StorageClusterTest {
     }
 
     @Test
+    void keepsLeasedBucketReadableOnEveryReplica() {
+        startNodes("n1", "n2", "n3");
+
+        // A lease can arrive after the compaction that it was meant to prevent. Like a gateway, the test then takes
+        // another.
+        waitUntil(() -> {
+            ReadPoint point = getLatestPoint();
+            // The second wait ends only after a whole pass that has started after the first.
+            for (int count = 0; count < 2; count++) {
+                ReadPoint unleasedPoint = getLatestPoint();
+                waitUntil(() -> {
+                    cluster.client.leaseBuckets(point, List.of("leased"));
+                    cluster.model.putRow("leased", 0, 10);
+                    cluster.model.putRow("unleased", 0, 10);
+                    return Stream.of("n1", "n2", "n3").noneMatch(name -> isReadable(name, unleasedPoint, "unleased"));
+                });
+            }
+            return Stream.of("n1", "n2", "n3").allMatch(name -> isReadable(name, point, "leased"));
+        });
+    }
+
+    private boolean isReadable(String nodeName, ReadPoint point, String bucket) {
+        var request = new ReadRequest<>(point.getShardPoint(Buckets.getPartition(bucket)), List.of(bucket), 0);
+        return cluster.coordinator
+                .rpc()
+                .call(cluster.getRpc(nodeName).getAddress(), StorageMethods.READ_SUMMARIES, request, TIMEOUT)
+                .handle((summaries, failure) ->
+                        failure == null || !ServiceException.hasCode(failure, StorageError.READ_POINT_COMPACTED))
+                .join();
+    }
+
+    @Test
     void rebuildsTwoReplicasBehindThePurgedLogFromTheThirdWhileTheLogIsPurgedFurther() {
         cluster.copyBytesPerSecond = 100_000;
         startNodes("n1", "n2", "n3");

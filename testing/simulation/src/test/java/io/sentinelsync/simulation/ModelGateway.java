@@ -170,6 +170,11 @@ final class ModelGateway implements Feeds, BucketReader {
     }
 
     @Override
+    public void leaseBuckets(ReadPoint point, List<String> buckets) {
+        // Storage may ignore a lease.
+    }
+
+    @Override
     public PartitionFeed subscribePartitions(
             ShardId shardId, BitSet partitions, LogPosition after, PartitionListener listener) {
         throw new UnsupportedOperationException("Only storage nodes subscribe to partitions.");

@@ -145,6 +145,18 @@ final class CheckpointTransfer {
                         .tryInterrupt(partials.hasReducedBacklog(), readClock() - partials.getAnnouncedAtNanos());
     }
 
+    /** Asks storage to keep the unsent data readable. Returns false before the checkpoint is announced. */
+    boolean leasePendingBuckets() {
+        if (pendingCursors == null) {
+            return false;
+        }
+        List<String> names = pendingCursors.stream()
+                .map(cursor -> cursor.getBucket().getName())
+                .toList();
+        session.getActor().getEnvironment().storage().leaseBuckets(point, names);
+        return true;
+    }
+
     private Result runStep() {
         if (pendingCursors != null) {
             return sendData(pendingCursors);

@@ -58,6 +58,7 @@ public final class RuleSetActor {
     private final AdmissionBounds admissionBounds;
     private final AdmissionQueue admissionQueue;
     private final RecentAnswers recentAnswers = new RecentAnswers();
+    private final LeaseRenewer leaseRenewer = new LeaseRenewer();
     private final LargeResolutions largeResolutions;
     private final UserRateLimiter rateLimiter;
     private final UserWorkLimiter workLimiter;
@@ -224,6 +225,7 @@ public final class RuleSetActor {
             recentAnswers.onTick();
             router.onTick();
             pageReader.onTick();
+            leaseRenewer.onTick(environment.nanoClock().getAsLong());
             admissionBounds.onTick(environment.nanoClock().getAsLong());
             requests.onTick(environment.nanoClock().getAsLong());
             workLimiter.onTick();
@@ -268,6 +270,10 @@ public final class RuleSetActor {
 
     PageReadQueue getPageReader() {
         return pageReader;
+    }
+
+    LeaseRenewer getLeaseRenewer() {
+        return leaseRenewer;
     }
 
     StreamRouter getRouter() {
@@ -326,6 +332,7 @@ public final class RuleSetActor {
         sessionsByUser.remove(session.getUserKey(), session);
         admissionQueue.removeSession(session);
         largeResolutions.removeSession(session);
+        leaseRenewer.removeSession(session);
         opIdsAboveHead.remove(session);
     }
 

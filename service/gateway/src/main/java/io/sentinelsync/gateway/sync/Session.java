@@ -13,6 +13,7 @@ import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.RulesError;
+import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.stream.CommonHead;
 import java.util.List;
 import java.util.Optional;
@@ -178,6 +179,15 @@ public final class Session {
         return isStarting && !isClosed();
     }
 
+    boolean isCurrent() {
+        return state == SessionState.CURRENT;
+    }
+
+    /** Returns false if the session has no announced checkpoint with unsent data. */
+    boolean leaseDownload() {
+        return transfer != null && transfer.leasePendingBuckets();
+    }
+
     boolean isConfirmationDue() {
         return checkpoints.isConfirmationDue();
     }
@@ -278,6 +288,12 @@ public final class Session {
                     state = SessionState.RETRYING_STORAGE;
                     if (failure != null) {
                         actor.getEnvironment().readFailureListener().accept(failure);
+                        if (ServiceException.hasCode(failure, StorageError.READ_POINT_COMPACTED)) {
+                            actor.getLeaseRenewer()
+                                    .addSession(
+                                            this,
+                                            actor.getEnvironment().nanoClock().getAsLong());
+                        }
                         abandonTransfer();
                         actor.getScheduler().scheduleReadRetry(this);
                         return;

@@ -367,6 +367,11 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
         });
     }
 
+    @Override
+    public synchronized void leaseBuckets(ReadPoint point, List<String> buckets) {
+        buckets.forEach(bucket -> getShard(point, bucket).leaseBucket(point, bucket));
+    }
+
     /** Null ends the refusal. */
     public void setClientRefusal(@Nullable ServiceException refusal) {
         clientRefusal = refusal;

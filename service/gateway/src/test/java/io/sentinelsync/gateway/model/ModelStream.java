@@ -53,6 +53,8 @@ public final class ModelStream {
     final List<FeedEntry> log = new ArrayList<>(List.of(new FeedEntry(StreamHead.INITIAL, List.of(), List.of())));
     private static final int PAGE_RECORD_COUNT = 3;
 
+    private record Lease(String bucket, long opId, int lastCompactionIndex) {}
+
     private final StreamId id;
     private final ShardId shardId;
     private final List<ModelStream> shards;
@@ -73,6 +75,11 @@ public final class ModelStream {
     private long lastOpId;
     private long lastBumpId;
     private long compactionHorizon;
+    /** The horizons of the buckets in which a lease has limited the last compaction. */
+    private final Map<String, Long> leasedHorizons = new HashMap<>();
+
+    private final List<Lease> leases = new ArrayList<>();
+    private int compactionCount;
     private long resumeFloor;
     private long lastBumpIdBeforeLift;
     private boolean isSnapshotHeld;
@@ -244,11 +251,26 @@ public final class ModelStream {
 
     /** Compacts through the common checkpoint, which is far more aggressive than real storage. */
     public void compactStorage() {
+        leases.removeIf(
+                lease -> lease.lastCompactionIndex() < compactionCount || lease.opId() < getHorizon(lease.bucket()));
+        leasedHorizons.clear();
+        leases.forEach(lease -> leasedHorizons.merge(lease.bucket(), lease.opId(), Math::min));
         compactionHorizon = findCommonCheckpointId();
+        compactionCount++;
+    }
+
+    /** The lease lasts for the next two compactions. */
+    void leaseBucket(ReadPoint point, String bucket) {
+        leases.add(new Lease(bucket, point.throughOpId(), compactionCount + 1));
+    }
+
+    private long getHorizon(String bucket) {
+        return leasedHorizons.getOrDefault(bucket, compactionHorizon);
     }
 
     /** Raises the resume floor to the last checkpoint, which also drops the REMOVEs up to it. */
     public void expireHistory() {
+        leases.clear();
         compactStorage();
         resumeFloor = compactionHorizon;
     }
@@ -276,10 +298,10 @@ public final class ModelStream {
             page.add(new Operation(range.bucket(), 1, Operation.Kind.CLEAR, 0, Bytes.EMPTY, Bytes.EMPTY));
         }
         for (Operation operation : Iterables.limit(remaining, maxCount)) {
-            boolean isCompacted = operation.opId() < compactionHorizon
+            boolean isCompacted = operation.opId() < getHorizon(range.bucket())
                     && history.stream()
                             .anyMatch(later -> later.opId() > operation.opId()
-                                    && later.opId() <= compactionHorizon
+                                    && later.opId() <= getHorizon(range.bucket())
                                     && later.rowKey().equals(operation.rowKey()));
             boolean isExpired = operation.kind() == Operation.Kind.REMOVE && operation.opId() <= resumeFloor;
             page.add(
@@ -303,7 +325,7 @@ public final class ModelStream {
     }
 
     private List<Operation> readOperations(ReadPoint point, String bucket) {
-        if (point.throughOpId() < compactionHorizon) {
+        if (point.throughOpId() < getHorizon(bucket)) {
             throw new ServiceException(StorageError.READ_POINT_COMPACTED, "Compaction has passed " + point);
         }
         // A replica may have applied nothing after the read point's log index.

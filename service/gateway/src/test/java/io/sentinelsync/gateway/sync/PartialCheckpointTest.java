@@ -232,10 +232,6 @@ class PartialCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Nothing keeps the checkpoint of a download readable, so each compaction restarts it at a later one.",
-            withExceptions = AssertionError.class)
     void completesWholeCheckpointIfDownloadOutlastsCompactionDelay() {
         startSlowDownload();
 

@@ -112,7 +112,7 @@ final class SettingsReader {
                 // most 15 s.
                 section.getOrDefault("flush_interval", defaults.flushInterval()),
                 // storage.compaction_delay: How long a checkpoint stays readable. A slower download continues at a
-                // newer checkpoint and keeps its progress.
+                // newer checkpoint, which stays readable for it.
                 section.getOrDefault("compaction_delay", defaults.compactionDelay()),
                 // storage.resume_window: How long a client can be offline and still download only changes.
                 section.getOrDefault("resume_window", defaults.resumeWindow()),

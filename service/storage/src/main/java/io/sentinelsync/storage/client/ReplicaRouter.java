@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.FailureTimeouts;
@@ -18,6 +19,7 @@ import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.protocol.NodeCalls;
 import io.sentinelsync.storage.protocol.ReadRequest;
+import io.sentinelsync.storage.protocol.StorageMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,6 +71,30 @@ public final class ReplicaRouter {
         var read = new Read<>(method, point, queries, bucketOfItem, hedgeDelay);
         read.dispatchItems(read.items, maxBytes);
         return read.result;
+    }
+
+    /** Sends the lease to every replica, because each compacts on its own. The next renewal replaces a failed request. */
+    public void leaseBuckets(ReadPoint point, List<String> buckets) {
+        MetadataView metadata = cluster.metadata().getView();
+        if (!metadata.isEnabled(FeatureLevel.LEVEL_7)) {
+            return;
+        }
+        PartitionMap map = PartitionMap.readFrom(metadata);
+        Map<Replica, List<String>> groups = new HashMap<>();
+        for (String bucket : buckets) {
+            int partition = Buckets.getPartition(bucket);
+            for (NodeId nodeId : map.assignments().get(partition).listNodes()) {
+                groups.computeIfAbsent(new Replica(nodeId, point.getShardPoint(partition)), key -> new ArrayList<>())
+                        .add(bucket);
+            }
+        }
+        groups.forEach((replica, group) -> Futures.ignoreResult(NodeCalls.callNode(
+                cluster.rpc(),
+                metadata,
+                replica.nodeId(),
+                StorageMethods.LEASE_BUCKETS,
+                new ReadRequest<>(replica.point(), group, 0),
+                CALL_TIMEOUT)));
     }
 
     /** Lower is better. The local node saves a network hop, and a node that is already chosen saves a request. */

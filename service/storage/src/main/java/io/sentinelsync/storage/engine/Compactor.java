@@ -17,16 +17,25 @@ public final class Compactor {
 
     private final BucketStore store;
     private final EngineLimits limits;
+    private final ReadLeases leases;
     private CompactionBounds passBounds = CompactionBounds.NONE;
     private long passGeneration;
 
     /** False if only the span of a snapshot has grown since the last pass, so that no bucket needs anything else. */
     private boolean isFullPass;
 
+    /** Whether a lease has limited a bucket's horizon in this pass, so that another pass must follow even without writes. */
+    private boolean hasLeasedBucket;
+
     private byte @Nullable [] nextKey;
 
     public Compactor(BucketStore store) {
+        this(store, new ReadLeases());
+    }
+
+    public Compactor(BucketStore store, ReadLeases leases) {
         this.store = store;
+        this.leases = leases;
         limits = store.getLimits();
     }
 
@@ -51,6 +60,7 @@ public final class Compactor {
                 return false;
             }
             passBounds = bounds;
+            hasLeasedBucket = false;
             passGeneration = partitions.getGeneration();
             startKey = BucketKeys.getPartitionKey(0);
         }
@@ -62,13 +72,15 @@ public final class Compactor {
                 boolean needsMaintenance = isFullPass && CompactionPolicy.needsMaintenance(head, bounds, limits);
                 boolean needsSpanSweep = CompactionPolicy.needsSpanSweep(head, bounds.snapshotSpan());
                 if (needsMaintenance || needsSpanSweep) {
+                    BucketKeys keys = BucketKeys.fromKey(cursor.getKey());
+                    CompactionBounds bucketBounds = applyLeases(keys, head, bounds);
                     var job = new BucketJob(
-                            BucketKeys.fromKey(cursor.getKey()),
-                            bounds,
+                            keys,
+                            bucketBounds,
                             partitions.getGeneration(),
                             new ScannedBucket(head, segmentCursor, headWriteCount),
                             isInterrupted);
-                    if (needsMaintenance) {
+                    if (needsMaintenance && CompactionPolicy.needsMaintenance(head, bucketBounds, limits)) {
                         job.compactBucket();
                     }
                     if (needsSpanSweep) {
@@ -84,8 +96,15 @@ public final class Compactor {
         return nextKey != null;
     }
 
+    private CompactionBounds applyLeases(BucketKeys keys, BucketHead head, CompactionBounds bounds) {
+        long horizonOpId = leases.limitHorizon(keys.getBucket(), head, bounds.horizonOpId());
+        hasLeasedBucket |= horizonOpId < bounds.horizonOpId();
+        return new CompactionBounds(horizonOpId, bounds.floorOpId(), bounds.snapshotSpan());
+    }
+
     private boolean needsFullPass(CompactionBounds bounds, PartitionState partitions) {
-        return Math.min(bounds.horizonOpId(), store.getHead().lastOpId()) > passBounds.horizonOpId()
+        return hasLeasedBucket
+                || Math.min(bounds.horizonOpId(), store.getHead().lastOpId()) > passBounds.horizonOpId()
                 || bounds.getExpiryOpId() > passBounds.getExpiryOpId()
                 || partitions.getGeneration() != passGeneration;
     }

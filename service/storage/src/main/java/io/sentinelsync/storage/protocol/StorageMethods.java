@@ -29,11 +29,21 @@ public final class StorageMethods {
     /** Chunks must be read in order from 0, each once. An empty chunk ends the session. */
     public record ChunkRequest(@JsonProperty("streamId") ShardId shardId, long sessionId, long chunkIndex) {}
 
+    private static final Codec<String> BUCKET_CODEC =
+            new Codec<>((bucket, writer) -> writer.writeString(bucket), BinaryReader::readString);
+
+    /** Needs feature level 7. */
+    public static final RpcMethod<ReadRequest<String>, Boolean> LEASE_BUCKETS = new RpcMethod<>(
+            "storage.leaseBuckets.1",
+            TrafficClass.CLIENT_READ,
+            ReadRequest.createCodec(BUCKET_CODEC),
+            RpcMethod.ACKNOWLEDGEMENT);
+
     /** Summaries are small and delay a client's first checkpoint, so they do not queue behind pages and copies. */
     public static final RpcMethod<ReadRequest<String>, List<Optional<BucketSummary>>> READ_SUMMARIES = createReadMethod(
             "storage.readSummaries.1",
             TrafficClass.CLIENT_READ,
-            new Codec<>((bucket, writer) -> writer.writeString(bucket), BinaryReader::readString),
+            BUCKET_CODEC,
             new Codec<>(BucketSummary::writeTo, BucketSummary::readFrom));
 
     public static final RpcMethod<ReadRequest<BucketRange>, List<Optional<BucketPage>>> READ_PAGES = createReadMethod(

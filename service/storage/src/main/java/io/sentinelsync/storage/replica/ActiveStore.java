@@ -26,6 +26,7 @@ import io.sentinelsync.stream.feed.FeedError;
 import io.sentinelsync.stream.feed.StorageProgress;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -183,6 +184,11 @@ final class ActiveStore {
         try (StoreView view = store.openView()) {
             return query.apply(view, getReadBounds(head, throughOpId));
         }
+    }
+
+    /** Thread-safe. */
+    void leaseBuckets(List<String> buckets, long throughOpId) {
+        maintenance.getLeases().leaseBuckets(buckets, throughOpId, System.nanoTime());
     }
 
     /** Thread-safe. Avoids the replica's thread, which can be waiting for a session of the requesting peer. */

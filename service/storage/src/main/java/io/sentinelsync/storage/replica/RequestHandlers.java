@@ -83,6 +83,13 @@ public final class RequestHandlers implements AutoCloseable {
                                                 environment, request.point().shardId())))
                                 .toList()));
         rpc.register(
+                StorageMethods.LEASE_BUCKETS,
+                request -> serveRead(summaries, request.point(), (view, bounds) -> {
+                    getStore(request.point().shardId())
+                            .leaseBuckets(request.items(), request.point().throughOpId());
+                    return true;
+                }));
+        rpc.register(
                 StorageMethods.OPEN_COPY, request -> getStore(request.shardId()).openCopySession(request));
         rpc.register(
                 StorageMethods.READ_CHUNK,

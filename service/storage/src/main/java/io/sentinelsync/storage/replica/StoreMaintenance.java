@@ -7,6 +7,7 @@ import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.Compactor;
 import io.sentinelsync.storage.engine.PackCollector;
+import io.sentinelsync.storage.engine.ReadLeases;
 import io.sentinelsync.storage.engine.SharedRowCollector;
 import io.sentinelsync.storage.engine.SnapshotSpan;
 import io.sentinelsync.storage.engine.StateRecord;
@@ -37,6 +38,7 @@ final class StoreMaintenance {
 
     private final ReplicaEnvironment environment;
     private final BucketStore store;
+    private final ReadLeases leases = new ReadLeases();
     private final Compactor compactor;
     private final SharedRowCollector sharedRowCollector;
     private final CheckpointTimeline horizonTimeline;
@@ -69,7 +71,7 @@ final class StoreMaintenance {
         this.store = store;
         this.onFailure = onFailure;
         StorageSettings settings = environment.settings;
-        compactor = new Compactor(store);
+        compactor = new Compactor(store, leases);
         sharedRowCollector = new SharedRowCollector(store);
         horizonTimeline = new CheckpointTimeline(settings.compactionDelay(), List.of());
         operationTimeline = new CheckpointTimeline(settings.compactionDelay(), List.of());
@@ -95,6 +97,10 @@ final class StoreMaintenance {
 
     long getFlushedIndex() {
         return store.getFlushedIndex();
+    }
+
+    ReadLeases getLeases() {
+        return leases;
     }
 
     CompactionBounds getBounds() {
@@ -139,7 +145,11 @@ final class StoreMaintenance {
         if (compactionTask.isDue(COMPACTION_INTERVAL)) {
             int bucketCount = Compactor.computeBucketBudget(uncompactedOperationCount);
             uncompactedOperationCount = 0;
-            compactionTask.start(() -> compactor.compactBuckets(bounds, bucketCount));
+            compactionTask.start(() -> {
+                leases.setMaxBytes(getMaxLeasedBytes());
+                leases.removeExpiredLeases(System.nanoTime());
+                compactor.compactBuckets(bounds, bucketCount);
+            });
         }
         if (sharedRowTask.isDue(SHARED_ROW_INTERVAL)) {
             sharedRowTask.start(sharedRowCollector::collectRows);
@@ -191,6 +201,13 @@ final class StoreMaintenance {
         return store.getHead().position().index() - store.getFlushedIndex() > MAX_DEFERRED_ENTRY_COUNT
                 ? Comparators.min(interval, BUSY_FLUSH_INTERVAL)
                 : interval;
+    }
+
+    /** The leases of all stores then hold at most a quarter of the spare space, and none of a low disk. */
+    private long getMaxLeasedBytes() {
+        return environment.diskBudget.isLow()
+                ? 0
+                : environment.diskBudget.getSpareBytes() / (8L * Math.max(1, environment.replicaCount.get()));
     }
 
     private long getMaxUnflushedBytes() {

@@ -27,6 +27,11 @@ public final class StorageClient implements BucketReader {
     }
 
     @Override
+    public void leaseBuckets(ReadPoint point, List<String> buckets) {
+        router.leaseBuckets(point, buckets);
+    }
+
+    @Override
     public CompletableFuture<List<BucketSummary>> readSummaries(ReadPoint point, List<String> buckets) {
         return router.readItems(StorageMethods.READ_SUMMARIES, point, buckets, 0, bucket -> bucket, summaryHedgeDelay);
     }
