@@ -130,4 +130,9 @@ public interface SentinelStore {
 
     /** Returns, without blocking, whether a server that accepts writes has recently answered a heartbeat. */
     boolean isReachable();
+
+    /** Returns, without blocking, why a new connection could not log in at the last check. Open connections may still work. */
+    default Optional<SourceException> findLoginFailure() {
+        return Optional.empty();
+    }
 }

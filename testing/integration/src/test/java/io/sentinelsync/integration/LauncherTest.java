@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the launcher without jars: the JVM prints its options and then finds no main class. */
 class LauncherTest {
@@ -61,12 +60,16 @@ class LauncherTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The launcher passes the node's initial heap size in JAVA_OPTS to every command.",
-            withExceptions = AssertionError.class)
     void doctorDoesNotCommitHeapOfNode() throws IOException {
         assertThat(listOptions("-Xms256m -Xmx256m", "doctor", "--config", "node.yaml"))
-                .doesNotContain("-XX:InitialHeapSize=" + (256 << 20));
+                .doesNotContain("-XX:InitialHeapSize=" + (256 << 20))
+                .contains("-XX:MaxHeapSize=" + (256 << 20));
+    }
+
+    @Test
+    void joiningNodeKeepsItsInitialHeap() throws IOException {
+        assertThat(listOptions("-Xms256m -Xmx256m", "node", "add", "--config", "node.yaml"))
+                .contains("-XX:InitialHeapSize=" + (256 << 20));
     }
 
     private static boolean hasZstdEntry(String name, String javaVersion) throws IOException, URISyntaxException {

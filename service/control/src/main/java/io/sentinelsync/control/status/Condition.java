@@ -54,7 +54,7 @@ public record Condition(
         NODE_REMOVING,
         /**
          * Critical: a node does not use the source, because its membership is outdated, another cluster owns the
-         * source, it is not the cluster's database, or it rejects the node's password.
+         * source, it is not the cluster's database, or it rejects the node's password. Also if only a new connection fails, for its password or a certificate.
          */
         SOURCE_REFUSED,
         /**

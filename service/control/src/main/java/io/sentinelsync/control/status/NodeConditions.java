@@ -109,6 +109,12 @@ final class NodeConditions {
         }
         if (report.sourceRefusal() != null) {
             addCondition(CRITICAL, Code.SOURCE_REFUSED, "does not use the source. " + report.sourceRefusal());
+        } else if (report.sourceLoginFailure() != null) {
+            addCondition(
+                    CRITICAL,
+                    Code.SOURCE_REFUSED,
+                    "cannot open a new connection to the source, so it loses the source when its open connections close. "
+                            + report.sourceLoginFailure());
         }
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachablePeers the nodes that do not answer this node's heartbeats
  * @param diskBlockedSeconds for how long a test write to the data disk has blocked
  * @param slowness why the node declines leadership, or null
+ * @param sourceLoginFailure why the node cannot open a new connection to the source, or null
  */
 public record NodeReport(
         boolean ready,
@@ -33,7 +34,8 @@ public record NodeReport(
         List<NodeId> unreachablePeers,
         List<CertificateExpiry> certificates,
         long diskBlockedSeconds,
-        @Nullable Slowness slowness) {
+        @Nullable Slowness slowness,
+        @Nullable String sourceLoginFailure) {
     public NodeReport {
         unreachablePeers = requireNonNullElse(unreachablePeers, List.of());
         certificates = requireNonNullElse(certificates, List.of());

@@ -11,6 +11,7 @@ import io.sentinelsync.cluster.metadata.StreamPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.PeriodicTasks;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.service.GatewayService;
 import io.sentinelsync.raft.RaftHost;
@@ -126,9 +127,7 @@ public final class NodeReporter implements AutoCloseable {
                 dataDirectory.getUsableSpace(),
                 countRecoveringLogs(),
                 gateway == null ? null : gateway.getStatistics(),
-                sentinel.findSourceProblem()
-                        .map(cause -> cause.getCode() + ": " + cause.getMessage())
-                        .orElse(null),
+                sentinel.findSourceProblem().map(NodeReporter::describeFailure).orElse(null),
                 dataDirectory.getTotalSpace(),
                 profile.minFreeDiskPercent(),
                 profile.adminUrl(),
@@ -138,7 +137,12 @@ public final class NodeReporter implements AutoCloseable {
                         .toList(),
                 profile.certificates(),
                 diskProbe.getBlockedSeconds(),
-                cluster.liveness().findSlowness().orElse(null));
+                cluster.liveness().findSlowness().orElse(null),
+                sentinel.findLoginFailure().map(NodeReporter::describeFailure).orElse(null));
+    }
+
+    private static String describeFailure(ServiceException failure) {
+        return failure.getCode() + ": " + failure.getMessage();
     }
 
     private int countRecoveringLogs() {

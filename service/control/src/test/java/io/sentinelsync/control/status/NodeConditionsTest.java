@@ -118,6 +118,20 @@ class NodeConditionsTest {
                         && condition.message().contains("\"ana\" with opId=7"));
     }
 
+
+    @Test
+    void reportsFailedLoginUnlessNodeIsAlreadyRefused() {
+        assertThat(listConditions("ready", Map.of("sourceLoginFailure", "Wrong password.")))
+                .singleElement()
+                .asString()
+                .startsWith("CRITICAL SOURCE_REFUSED")
+                .contains("new connection", "Wrong password.");
+        assertThat(listConditions("ready", Map.of("sourceLoginFailure", "Wrong password.", "sourceRefusal", "Refused.")))
+                .singleElement()
+                .asString()
+                .contains("does not use the source");
+    }
+
     private static Map<String, Object> describeGateway(boolean isReady) {
         return Map.of("gateway", Map.of("ready", isReady));
     }

@@ -55,6 +55,7 @@ import io.sentinelsync.sentinel.protocol.WriterRouter;
 import io.sentinelsync.sentinel.protocol.WriterRouter.Submission;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.Source;
+import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -307,6 +308,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
         return guard.findOwnerRefusal().or(this::findAccessFailure).or(database::findMismatch);
     }
 
+    /** The node keeps using its open connections, because a changed password concerns all nodes at once. */
+    @Override
+    public Optional<SourceException> findLoginFailure() {
+        return store.findLoginFailure();
+    }
+
     /**
      * Another cluster may have taken the source while this node was stopped, so it awaits its first read. An outage
      * of the source, a rejected password or a hold does not make a node unready, because it can still serve clients.
@@ -418,10 +425,12 @@ public final class SentinelService implements SentinelClient, SentinelStatus, Au
                 && findAccessFailure().isEmpty();
     }
 
-    /** The driver's heartbeats do not authenticate, so only a read shows a wrong password. */
+    /** The driver's heartbeats do not authenticate, and reads and writes have their own connections, so either can be refused alone. */
     private Optional<ServiceException> findAccessFailure() {
         return guard.findReadFailure()
-                .filter(failure -> SourceException.hasKind(failure, SourceException.Kind.MISCONFIGURED));
+                .filter(failure -> SourceException.hasKind(failure, SourceException.Kind.MISCONFIGURED))
+                .or(() -> writer.findLastFailure()
+                        .filter(failure -> ServiceException.hasCode(failure, SourceError.SOURCE_ACCESS_DENIED)));
     }
 
     private boolean hasEpoch() {

@@ -30,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,7 @@ final class SentinelWriter implements AutoCloseable {
     private final Queue<Waiter> waiters = new ArrayDeque<>();
 
     private final AtomicInteger consecutiveFailures = new AtomicInteger();
+    private volatile @Nullable ServiceException lastFailure;
     private volatile boolean closed;
 
     /** Confined to the writer's thread. */
@@ -164,6 +166,11 @@ final class SentinelWriter implements AutoCloseable {
 
     boolean isHealthy() {
         return !closed && consecutiveFailures.get() < UNHEALTHY_FAILURE_COUNT;
+    }
+
+    /** Returns the failure of the last bump, unless that bump succeeded. A failed bump is repeated until it succeeds. */
+    Optional<ServiceException> findLastFailure() {
+        return Optional.ofNullable(lastFailure);
     }
 
     long getBumpCount() {
@@ -276,6 +283,7 @@ final class SentinelWriter implements AutoCloseable {
         }
         if (acknowledged) {
             consecutiveFailures.set(0);
+            lastFailure = null;
             if (bump.round() != null) {
                 roundTimer.record(writeStartNanos - startNanos, NANOSECONDS);
             }
@@ -340,6 +348,7 @@ final class SentinelWriter implements AutoCloseable {
         if (closed) {
             return;
         }
+        lastFailure = failure;
         failureCounter.increment();
         String message = "This node cannot write the sentinel, so checkpoints are delayed (%s). %s"
                 .formatted(failure.getCode(), failure.getMessage());

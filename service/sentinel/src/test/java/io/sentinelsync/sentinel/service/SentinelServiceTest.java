@@ -537,9 +537,6 @@ class SentinelServiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the periodic read reports a refused password, and its pooled connection stays authenticated.",
-            withExceptions = AssertionError.class)
     void reportsPasswordThatOnlyWriterIsRefusedFor() {
         confirmRequest(1);
         var refusalCount = new AtomicInteger();

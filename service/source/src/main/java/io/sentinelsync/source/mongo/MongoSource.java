@@ -458,6 +458,11 @@ public final class MongoSource implements Source {
     }
 
     @Override
+    public Optional<SourceException> findLoginFailure() {
+        return clients.findLoginFailure();
+    }
+
+    @Override
     public void close() {
         cursorExecutor.shutdown();
         keyExecutor.shutdown();

@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -68,8 +69,11 @@ final class SourceClients implements AutoCloseable {
     private final SocketInspector sockets = new SocketInspector(reconnections);
     private final PinningServerSelector selector = new PinningServerSelector(health);
     private final ClientRecovery recovery = new ClientRecovery(this::tryNewClient);
+    private final LoginMonitor logins = new LoginMonitor();
+
+    /** A login check can block for its timeouts, so it has a thread of its own. */
     private final ScheduledExecutorService recoveryExecutor =
-            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("source-recovery"));
+            Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("source-recovery-%d"));
 
     @GuardedBy("this")
     private final Map<Duration, MongoClient> readClients = new HashMap<>();
@@ -91,6 +95,8 @@ final class SourceClients implements AutoCloseable {
         long intervalMillis = ClientRecovery.CHECK_INTERVAL.toMillis();
         PeriodicTasks.scheduleTask(
                 recoveryExecutor, this::runPeriodicChecks, intervalMillis, intervalMillis, MILLISECONDS);
+        long loginMillis = LoginMonitor.CHECK_INTERVAL.toMillis();
+        PeriodicTasks.scheduleTask(recoveryExecutor, this::checkLogin, loginMillis, loginMillis, MILLISECONDS);
     }
 
     void setHost(ShardedSourceHost newHost) {
@@ -242,6 +248,11 @@ final class SourceClients implements AutoCloseable {
         return writeClient != null && health.hasWritableServer();
     }
 
+    /** An outage hides the result, because then no client can use the source. */
+    Optional<SourceException> findLoginFailure() {
+        return logins.findFailure().filter(failure -> hasWritableServer());
+    }
+
     @Override
     public synchronized void close() {
         closed = true;
@@ -259,6 +270,16 @@ final class SourceClients implements AutoCloseable {
             shardProbe.run();
         }
         replaceOutdatedClients();
+    }
+
+    private void checkLogin() {
+        MongoClientSettings resolved = driverSettings;
+        if (resolved != null
+                && (resolved.getCredential() != null
+                        || resolved.getSslSettings().isEnabled())
+                && hasWritableServer()) {
+            tryNewClient();
+        }
     }
 
     private void replaceOutdatedClients() {
@@ -283,15 +304,19 @@ final class SourceClients implements AutoCloseable {
                 .applyToSocketSettings(
                         socket -> socket.readTimeout(getBaseTimeout().toMillis(), MILLISECONDS))
                 .build();
-        try (MongoClient client = MongoClients.create(trialSettings)) {
+        MongoClient client = MongoClients.create(trialSettings);
+        try {
             // Unlike ping, this command fails on a connection that has no user.
             BsonDocument command = BsonDocument.parse(
                     "{listCollections: 1, nameOnly: true, filter: {name: '%s'}}".formatted(SentinelStore.COLLECTION));
             client.getDatabase(settings.database()).runCommand(command, ReadPreference.primary(), Bytes.class);
+            logins.recordSuccess();
             return ClientRecovery.hasWritableServer(client);
         } catch (MongoException e) {
-            // The streams report the same failure of their own commands.
+            logins.recordFailure(e, settings.database(), client.getClusterDescription());
             return false;
+        } finally {
+            client.close();
         }
     }
 

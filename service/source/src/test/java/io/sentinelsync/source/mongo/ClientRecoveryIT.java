@@ -28,6 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Changes of the source after which only a new driver client can use it. */
 class ClientRecoveryIT {
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration LOGIN_TIMEOUT = LoginMonitor.CHECK_INTERVAL.multipliedBy(8);
+    private static final BsonDocument CREATE_USER =
+            BsonDocument.parse("{createUser: 'sync', pwd: 'secret', roles: [{role: 'readWrite', db: 'app'}]}");
 
     @TempDir
     Path directory;
@@ -48,28 +51,60 @@ class ClientRecoveryIT {
 
     @Test
     void authenticatesAgainAfterUserIsRecreated() throws IOException {
-        Path keyFile = Files.writeString(directory.resolve("key"), "replicasetkey");
-        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-------"));
-        BsonDocument createUser =
-                BsonDocument.parse("{createUser: 'sync', pwd: 'secret', roles: [{role: 'readWrite', db: 'app'}]}");
-        try (var server = MongoServer.startReplicaSet(directory.resolve("data"), "--keyFile=" + keyFile);
+        try (var server = startServerWithAccessControl();
                 MongoClient root = MongoClients.create("mongodb://root:root@" + server.getAddress())) {
-            server.runAdminCommand("{createUser: 'root', pwd: 'root', roles: ['root']}");
             MongoDatabase admin = root.getDatabase("admin");
-            admin.runCommand(createUser);
+            admin.runCommand(CREATE_USER);
             try (MongoSource source = connectSource("mongodb://sync:secret@" + server.getAddress())) {
                 waitUntilUsable(source);
                 try (ChangeCursor cursor = source.openCursor(STREAM, CollectionFilter.NONE, null)) {
                     admin.runCommand(BsonDocument.parse("{dropUser: 'sync'}"));
                     assertFailsWith(SourceError.SOURCE_ACCESS_DENIED, "Remedy", source::readSentinel);
 
-                    admin.runCommand(createUser);
+                    admin.runCommand(CREATE_USER);
 
                     waitUntilUsable(source);
                     assertThatThrownBy(cursor::fetchBatch).isInstanceOf(SourceException.class);
                 }
             }
         }
+    }
+
+    @Test
+    void reportsChangedPasswordWhileOpenConnectionsKeepWorking() throws IOException {
+        try (var server = startServerWithAccessControl();
+                MongoClient root = MongoClients.create("mongodb://root:root@" + server.getAddress())) {
+            MongoDatabase admin = root.getDatabase("admin");
+            admin.runCommand(CREATE_USER);
+            try (MongoSource source = connectSource("mongodb://sync:secret@" + server.getAddress())) {
+                waitUntilUsable(source);
+                assertThat(source.findLoginFailure()).isEmpty();
+
+                admin.runCommand(BsonDocument.parse("{updateUser: 'sync', pwd: 'changed'}"));
+
+                pollInSameThread()
+                        .atMost(LOGIN_TIMEOUT)
+                        .until(() -> source.findLoginFailure().isPresent());
+                assertThat(source.findLoginFailure().orElseThrow())
+                        .hasMessageContaining("password")
+                        .hasMessageNotContaining("secret");
+                assertThat(source.readSentinel()).isNotNull();
+
+                admin.runCommand(BsonDocument.parse("{updateUser: 'sync', pwd: 'secret'}"));
+
+                pollInSameThread()
+                        .atMost(LOGIN_TIMEOUT)
+                        .until(() -> source.findLoginFailure().isEmpty());
+            }
+        }
+    }
+
+    private MongoServer startServerWithAccessControl() throws IOException {
+        Path keyFile = Files.writeString(directory.resolve("key"), "replicasetkey");
+        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-------"));
+        var server = MongoServer.startReplicaSet(directory.resolve("data"), "--keyFile=" + keyFile);
+        server.runAdminCommand("{createUser: 'root', pwd: 'root', roles: ['root']}");
+        return server;
     }
 
     private static MongoSource connectSource(String uri) {

@@ -3,6 +3,7 @@ package io.sentinelsync.source.mongo;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.FILTER;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.STREAM;
 import static io.sentinelsync.source.mongo.MongoSourceFixture.assertFailsWith;
+import static io.sentinelsync.source.mongo.MongoSourceFixture.pollInSameThread;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -192,6 +193,32 @@ class SourceRequirementsIT {
                     SourceError.SOURCE_SETTINGS_INVALID,
                     "tlsCertificateKeyFilePassword",
                     () -> connectSource(encryptedUri));
+        }
+    }
+
+    @Test
+    void reportsReplacedAuthorityWhileOpenConnectionsKeepWorking() throws Exception {
+        createCertificate();
+        try (var server = MongoServer.startReplicaSet(
+                        directory.resolve("data"),
+                        "--tlsMode=allowTLS",
+                        "--tlsCertificateKeyFile=" + directory.resolve("server.pem"),
+                        "--tlsCAFile=" + directory.resolve("ca.pem"),
+                        "--tlsAllowConnectionsWithoutCertificates");
+                MongoSource source = connectSource(
+                        "mongodb://%s/?tlsCAFile=%s".formatted(server.getAddress(), directory.resolve("ca.pem")))) {
+            pollInSameThread().until(source::isReachable);
+            assertThat(source.readSentinel()).isNull();
+
+            Files.delete(directory.resolve("server.p12"));
+            createCertificate();
+            server.runAdminCommand("{rotateCertificates: 1}");
+
+            pollInSameThread()
+                    .atMost(LoginMonitor.CHECK_INTERVAL.multipliedBy(8))
+                    .until(() -> source.findLoginFailure().isPresent());
+            assertThat(source.findLoginFailure().orElseThrow()).hasMessageContaining("tlsCAFile");
+            assertThat(source.readSentinel()).isNull();
         }
     }
 
