@@ -8,5 +8,6 @@
   `PeerBufferEstimator` limits to 105 s. A peer that no longer acknowledges gets no such time, and one that never read gets only the time for its receive buffer.
 - **Test.** `LargeRowTest.freesTheLargeShareOnlyFromClientsThatHoldItAndHaveNoBufferedData` failed without the fix. `PeerBufferEstimatorTest` covers the bounds.
 - **Cost.** A client that stops reading in mid-download, but keeps its connection, can delay other large rows on its node for 120 s instead of 15 s. The shipped HAProxy closes it after 60 s.
-- **Not changed.** While the whole budget is exhausted, all clients wait, so the timeout stays 2 s.
-  `LargeRowTest.keepsClientBehindProxyWhileTheBudgetIsExhausted` is expected to fail.
+- **While the whole budget is exhausted,** the timeout first stayed 2 s for all streams, because all clients wait then. Now a stream with a large row always gets the longer time. That delays no small row: large rows
+  count only up to their half of the budget, and closing the stalled streams of small rows frees the other half. Those resume at their last page. One user gets a quarter of the large rows' share.
+  `LargeRowTest.keepsClientBehindProxyWhileTheBudgetIsExhausted` was expected to fail before.

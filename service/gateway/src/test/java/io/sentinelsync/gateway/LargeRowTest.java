@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LargeRowTest {
@@ -63,6 +62,47 @@ class LargeRowTest {
     }
 
     @Test
+    void leavesTheShareOfLargeRowsToOtherUsersWhileOneUserReadsNothing() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 6 * ROW_BYTES), null)) {
+            gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
+            gateway.publishDocument("jobs", "2", "ben", "x".repeat(ROW_BYTES));
+            for (int index = 0; index < 4; index++) {
+                openSocket(gateway, "ana");
+            }
+            await().atMost(GatewayFixture.TIMEOUT)
+                    .until(() -> listStates(gateway).contains("waiting_for_memory"));
+
+            assertThat(gateway.service.getStatistics().bufferedBytes()).isLessThan(2L * ROW_BYTES);
+            assertThat(gateway.openStream("ben", "{}").readCheckpoint().keySet())
+                    .containsOnly("jobs/2");
+        }
+    }
+
+    @Test
+    void servesDeviceWhoseUsersShareIsHeldByStalledConnection() throws Exception {
+        try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 3 << 20), null)) {
+            gateway.cluster.setMaxPageOperations(1);
+            for (int index = 0; index < 15; index++) {
+                gateway.publishDocument("jobs", "id" + index, "ana", "x".repeat(900_000));
+            }
+            openSocket(gateway, "ana");
+
+            assertThat(gateway.openStream("ana", "{}").readCheckpoint()).hasSize(15);
+        }
+    }
+
+    @Test
+    void closesExpiredStreamWhoseClientReadsNothing() throws Exception {
+        try (var gateway = new GatewayFixture()) {
+            gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
+            openSocket(gateway, "ana", Duration.ofSeconds(3));
+
+            await().atMost(Duration.ofSeconds(90))
+                    .until(() -> gateway.service.getStatistics().connectionCount() == 0);
+        }
+    }
+
+    @Test
     void keepsClientThatReadsOneRowSlowlyWhileTheBudgetIsExhausted() throws Exception {
         try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
             gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
@@ -77,10 +117,6 @@ class LargeRowTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A proxy's zero window looks like a stall; see journal/bugs/gateway/bug-readers-behind-proxy-closed-as-stalled.md",
-            withExceptions = AssertionError.class)
     void keepsClientBehindProxyWhileTheBudgetIsExhausted() throws Exception {
         try (var gateway = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
             gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));
@@ -106,12 +142,13 @@ class LargeRowTest {
                 gateway.publishDocument("jobs", "small" + index, "ben", "x".repeat(ROW_BYTES / 120));
             }
             gateway.publishDocument("jobs", "large", "ana", "x".repeat(ROW_BYTES));
+            gateway.publishDocument("jobs", "unread", "cho", "x".repeat(ROW_BYTES));
             Socket smallRowSocket = openSocket(gateway, "ben");
             // A proxy accepts megabytes at once, and then nothing until its client has read them.
             Socket proxySocket = openSocket(gateway, "ana");
             int burstBytes = 2 << 20;
             proxySocket.getInputStream().skipNBytes(burstBytes);
-            openSocket(gateway, "ana");
+            openSocket(gateway, "cho");
             await().atMost(GatewayFixture.TIMEOUT)
                     .until(() -> gateway.service.getStatistics().bufferedBytes() > 2L * ROW_BYTES);
 
@@ -126,9 +163,6 @@ class LargeRowTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The connection closes within a row when its token expires, and a row cannot be resumed.",
-            withExceptions = AssertionError.class)
     void completesRowThatTakesLongerThanTheTokenLasts() throws Exception {
         try (var gateway = new GatewayFixture()) {
             gateway.publishDocument("jobs", "1", "ana", "x".repeat(ROW_BYTES));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,6 +22,7 @@ import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.gateway.model.ModelSyncClient;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -35,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client is Netty's implementation of RFC 7692, which compresses every message, as browsers do. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -143,9 +145,6 @@ class WebSocketCompressionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The gateway accepts every offer, and discards the window to which such a client refers.",
-            withExceptions = AssertionError.class)
     void servesClientThatKeepsItsCompressionContext() throws Exception {
         keepsCompressionContext = true;
 
@@ -156,28 +155,45 @@ class WebSocketCompressionTest {
         assertThat(first.type()).as(first.body().toUtf8()).isEqualTo(RSocketFrame.PAYLOAD);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20_000, 1 << 20})
+    void keepsTheWindowOfClientThatUsesItForManyMessages(int paddingLength) throws Exception {
+        keepsCompressionContext = true;
+        gateway.publishDocument("jobs", "1", "ana", "inspect");
+        openStream("{}" + " ".repeat(paddingLength));
+        readCheckpoint();
+
+        var random = new Random(1);
+        for (int count = 0; count < 6_000; count++) {
+            long position = random.nextInt(500);
+            sendFrame(
+                    0,
+                    RSocketFrame.KEEPALIVE,
+                    RSocketFrame.FLAG_FOLLOWS,
+                    Unpooled.buffer().writeLong(position));
+            assertThat(readAnyFrame().body().toArray()).isEqualTo(Longs.toByteArray(position));
+        }
+    }
+
     @Test
-    @ExpectedToFail(
-            value =
-                    "Only the size of each compressed message is limited, so one user can keep the event loop inflating.",
-            withExceptions = AssertionError.class)
     void refusesManyExpansionsAfterTheStreamRequest() throws Exception {
         openStream("{}");
         readCheckpoint();
 
+        // One write, because a later one would fail once the gateway has closed the socket.
+        var messages = new ByteArrayOutputStream();
         for (int count = 0; count < 500; count++) {
-            sendFrame(0, RSocketFrame.KEEPALIVE, 0, Unpooled.buffer().writeZero(47 << 10));
+            messages.write(
+                    encodeFrame(0, RSocketFrame.KEEPALIVE, 0, Unpooled.buffer().writeZero(47 << 10)));
         }
         // The gateway refuses a second SETUP, if it has accepted all messages before it.
-        sendFrame(0, RSocketFrame.SETUP, 0, Unpooled.buffer());
+        messages.write(encodeFrame(0, RSocketFrame.SETUP, 0, Unpooled.buffer()));
+        messages.writeTo(socket.getOutputStream());
 
         assertThat(readError()).doesNotContain("Unexpected RSocket frame");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The reply to a keepalive counts as progress of lines that wait for credit.",
-            withExceptions = AssertionError.class)
     void closesClientThatSendsKeepalivesButNoCreditWhileTheBudgetIsExhausted() throws Exception {
         try (var limited = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
             limited.publishDocument("jobs", "1", "ana", "x".repeat(800_000));
@@ -310,16 +326,26 @@ class WebSocketCompressionTest {
     }
 
     private void sendFrame(int streamId, int type, int flags, ByteBuf body) throws IOException {
+        socket.getOutputStream().write(encodeFrame(streamId, type, flags, body));
+    }
+
+    private byte[] encodeFrame(int streamId, int type, int flags, ByteBuf body) {
         compression.writeOutbound(new BinaryWebSocketFrame(
                 new RSocketFrame(streamId, type, flags, Bytes.wrap(takeBytes(body))).encode(compression.alloc())));
-        sendMessage(compression.readOutbound());
+        return encodeMessage(compression.readOutbound());
     }
 
     private void sendMessage(WebSocketFrame message) throws IOException {
+        socket.getOutputStream().write(encodeMessage(message));
+    }
+
+    private byte[] encodeMessage(WebSocketFrame message) {
+        var bytes = new ByteArrayOutputStream();
         framing.writeOutbound(message);
         while (!framing.outboundMessages().isEmpty()) {
-            socket.getOutputStream().write(takeBytes(framing.readOutbound()));
+            bytes.writeBytes(takeBytes(framing.readOutbound()));
         }
+        return bytes.toByteArray();
     }
 
     private static byte[] takeBytes(ByteBuf buffer) {

@@ -14,6 +14,7 @@ import io.sentinelsync.gateway.sync.BucketBudget;
 import io.sentinelsync.gateway.sync.PageCache;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SendShares;
 import io.sentinelsync.gateway.sync.SyncEnvironment;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.storage.BucketPage;
@@ -79,7 +80,7 @@ final class ModelGateway implements Feeds, BucketReader {
                 loop::getNanos,
                 loop.getRandom()::nextLong,
                 GatewayLimits.createDefault(),
-                new SendBudget(1 << 20),
+                new SendShares(new SendBudget(1 << 20)),
                 bucketBudget,
                 admissionSlots,
                 new PageCache(1 << 20),

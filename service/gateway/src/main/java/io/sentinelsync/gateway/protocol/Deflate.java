@@ -82,10 +82,15 @@ public final class Deflate {
     /**
      * Returns the content of a compressed WebSocket message, or null if that exceeds {@code maxBytes}. Time and memory are
      * bounded by that limit. Throws INVALID_REQUEST if {@code message} is malformed.
+     *
+     * @param window the earlier content to which the message may refer
      */
-    public static @Nullable Bytes inflateMessage(Bytes message, int maxBytes) {
+    public static @Nullable Bytes inflateMessage(Bytes message, Bytes window, int maxBytes) {
         Inflater inflater = INFLATER.get();
         try {
+            if (window.length() > 0) {
+                inflater.setDictionary(window.array(), window.offset(), window.length());
+            }
             byte[] output = new byte[(int) Math.min(maxBytes + 1L, 64 + 4L * message.length())];
             int size = 0;
             for (Bytes input : List.of(message, FLUSH_TRAILER)) {

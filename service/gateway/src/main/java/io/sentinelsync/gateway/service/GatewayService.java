@@ -27,6 +27,7 @@ import io.sentinelsync.gateway.sync.BucketResolver;
 import io.sentinelsync.gateway.sync.PageCache;
 import io.sentinelsync.gateway.sync.RuleSetActor;
 import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SendShares;
 import io.sentinelsync.gateway.sync.SyncEnvironment;
 import io.sentinelsync.gateway.transport.ConnectionRegistry;
 import io.sentinelsync.gateway.transport.DeliveryTrackers;
@@ -114,7 +115,7 @@ public final class GatewayService implements AutoCloseable {
                 System::nanoTime,
                 new SecureRandom()::nextLong,
                 settings.limits(),
-                new SendBudget(maxBufferedBytes),
+                new SendShares(new SendBudget(maxBufferedBytes)),
                 new BucketBudget(settings.limits()),
                 new AdmissionSlots(Runtime.getRuntime().availableProcessors()),
                 new PageCache(maxBufferedBytes / 2),
@@ -153,7 +154,7 @@ public final class GatewayService implements AutoCloseable {
                 actors,
                 () -> cluster.metadata().readLatest().thenRunAsync(follower::applyMetadata, threads.backgroundExecutor),
                 connections,
-                environment.sendBudget(),
+                environment.sendShares(),
                 new UploadBudget(settings.limits()),
                 new TransportMetrics(meters, trace),
                 new RefusedUsers(),
@@ -223,7 +224,7 @@ public final class GatewayService implements AutoCloseable {
                         .mapToInt(RuleSetActor.Status::pendingRequestCount)
                         .sum(),
                 statuses.stream().mapToInt(RuleSetActor.Status::bucketCount).sum(),
-                environment.sendBudget().getUsedBytes(),
+                environment.sendShares().getNodeBudget().getUsedBytes(),
                 transport.metrics().getConfirmationCount(),
                 transport.metrics().getCheckpointCount(),
                 transport.metrics().getSentBytes(),
@@ -300,7 +301,7 @@ public final class GatewayService implements AutoCloseable {
             checkedKeySetVersion = keySetVersion;
             threads.backgroundExecutor.execute(transport.connections()::endStreamsOfRemovedKeys);
         }
-        transport.connections().closeStalledStreams(environment.sendBudget());
+        transport.connections().closeStalledStreams(environment.sendShares());
         readiness.onTimer();
         nextTickNanos = System.nanoTime() + RuleSetActor.TICK_INTERVAL.toNanos();
     }

@@ -469,10 +469,7 @@ final class CheckpointTransfer {
     }
 
     private boolean allowsLines(int byteCount) {
-        return session.getActor()
-                .getEnvironment()
-                .sendBudget()
-                .allowsLines(byteCount, totalBytes, session.isConfirmationDue());
+        return session.getSendShare().allowsLines(byteCount, totalBytes, session.isConfirmationDue());
     }
 
     private void addData(DataLine line, BucketCursor cursor) {

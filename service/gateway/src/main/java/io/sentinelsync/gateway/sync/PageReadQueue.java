@@ -194,7 +194,8 @@ final class PageReadQueue {
             Read first = reads.get(0);
             List<BucketRange> ranges = new ArrayList<>();
             reads.forEach(read -> ranges.addAll(read.ranges()));
-            int maxBytes = Math.min(first.maxBytes(), environment.sendBudget().getPageBytes());
+            int maxBytes = Math.min(
+                    first.maxBytes(), environment.sendShares().getNodeBudget().getPageBytes());
             CompletableFuture<Void> call = Futures.composeAsync(
                             () -> environment.storage().readPages(first.point(), ranges, maxBytes), Runnable::run)
                     .thenCompose(pages -> distributePages(reads, pages));

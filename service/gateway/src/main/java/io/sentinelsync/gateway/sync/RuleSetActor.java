@@ -296,14 +296,14 @@ public final class RuleSetActor {
     void resizeReservation(Session session, long newCount) {
         long increase = newCount - session.getReservedBucketCount();
         if (increase > 0) {
-            checkUserMemory(session.getUserKey(), increase);
+            checkUserMemory(session, increase);
         }
         environment.bucketBudget().resizeReservation(session.getReservedBucketCount(), newCount);
     }
 
     /** Throws LIMIT_EXCEEDED if the user's sessions, the rows of their lookups and {@code increase} exceed maxBucketsPerUser. */
-    void checkUserMemory(long userKey, long increase) {
-        List<Session> sessions = sessionsByUser.get(userKey);
+    void checkUserMemory(Session session, long increase) {
+        List<Session> sessions = sessionsByUser.get(session.getUserKey());
         long maxCount = environment.limits().maxBucketsPerUser();
         long reservedCount = increase
                 + sessions.stream().mapToLong(Session::getReservedBucketCount).sum();
@@ -317,15 +317,35 @@ public final class RuleSetActor {
         }
         long userCount = reservedCount
                 + sessions.stream()
-                        .flatMap(session -> session.getLookups().stream())
+                        .flatMap(userSession -> userSession.getLookups().stream())
                         .distinct()
                         .mapToLong(BucketState::getReservedBucketCount)
                         .sum();
-        if (userCount > maxCount) {
+        if (userCount <= maxCount) {
+            return;
+        }
+        if (!replaceEarlierSession(session)) {
             throw GatewayError.LIMIT_EXCEEDED.createException(
                     "The user's sync streams on this node would have bucketCount=%d, above maxBucketsPerUser=%d."
                             .formatted(userCount, maxCount));
         }
+        checkUserMemory(session, increase);
+    }
+
+    /**
+     * Ends the oldest session of the same device that precedes {@code session}, and returns whether there was one. A device that changes
+     * networks leaves connections that stay open until TCP gives up. Cloned devices share a client ID, so this happens only at a limit.
+     */
+    private boolean replaceEarlierSession(Session session) {
+        Optional<Session> earlier = sessionsByUser.get(session.getUserKey()).stream()
+                .takeWhile(other -> other != session)
+                .filter(session::hasSameClientId)
+                .findFirst();
+        earlier.ifPresent(
+                replaced -> replaced.fail(
+                        GatewayError.LIMIT_EXCEEDED.createException(
+                                "The user has reached a limit on this node, and a later connection with the same client ID replaces this one.")));
+        return earlier.isPresent();
     }
 
     void removeSession(Session session) {
@@ -380,10 +400,12 @@ public final class RuleSetActor {
         admitRequest(session.getUserKey());
         List<Session> userSessions = sessionsByUser.get(session.getUserKey());
         int maxConnections = environment.limits().maxConnectionsPerUser();
-        if (userSessions.stream().mapToInt(Session::getWeight).sum() >= maxConnections) {
-            throw GatewayError.LIMIT_EXCEEDED.createException(
-                    "The user has maxConnectionsPerUser=%d sync streams on this node; one with a large request counts as several."
-                            .formatted(maxConnections));
+        while (userSessions.stream().mapToInt(Session::getWeight).sum() >= maxConnections) {
+            if (!replaceEarlierSession(session)) {
+                throw GatewayError.LIMIT_EXCEEDED.createException(
+                        "The user has maxConnectionsPerUser=%d sync streams on this node; one with a large request counts as several."
+                                .formatted(maxConnections));
+            }
         }
         session.reserveMemory(0);
         userSessions.add(session);

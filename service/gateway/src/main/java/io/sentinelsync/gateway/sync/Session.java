@@ -34,6 +34,7 @@ public final class Session {
     private final RuleSetActor actor;
     private final AuthenticatedUser user;
     private final long userKey;
+    private final SendShares.Share sendShare;
     private final int weight;
     private final int requestBytes;
     private final String clientId;
@@ -68,6 +69,7 @@ public final class Session {
         this.actor = actor;
         this.user = user;
         this.userKey = user.computeUserKey();
+        this.sendShare = actor.getEnvironment().sendShares().getShare(userKey);
         this.markers = new OriginMarkers(request.positions());
         this.cutover = new SessionCutover(this, actor.getRouter().getCutoverRequests());
         this.reportsDataBuckets = !request.positions().keySet().stream().allMatch(OriginMarkers::isMarker);
@@ -117,6 +119,14 @@ public final class Session {
         return selection.getContext();
     }
 
+    SendShares.Share getSendShare() {
+        return sendShare;
+    }
+
+    boolean hasSameClientId(Session other) {
+        return !clientId.isEmpty() && clientId.equals(other.clientId);
+    }
+
     int getWeight() {
         return weight;
     }
@@ -145,7 +155,7 @@ public final class Session {
                 .mapToLong(BucketState::getReservedBucketCount)
                 .sum();
         if (lookupBucketCount > previousCount) {
-            actor.checkUserMemory(userKey, 0);
+            actor.checkUserMemory(this, 0);
         }
     }
 
@@ -419,7 +429,7 @@ public final class Session {
             if (isConfirmationDue()) {
                 output.expediteLines();
             }
-        } else if (!actor.getEnvironment().sendBudget().allowsTransfer(isConfirmationDue())) {
+        } else if (!sendShare.allowsTransfer(isConfirmationDue())) {
             state = SessionState.WAITING_FOR_MEMORY;
             actor.getScheduler().scheduleRetry(this);
         } else if (!isWorkCharged() && !actor.getWorkLimiter().allowsWork(userKey)) {

@@ -37,7 +37,7 @@ public record SyncEnvironment(
         LongSupplier nanoClock,
         LongSupplier nonceSource,
         GatewayLimits limits,
-        SendBudget sendBudget,
+        SendShares sendShares,
         BucketBudget bucketBudget,
         AdmissionSlots admissionSlots,
         PageCache pageCache,

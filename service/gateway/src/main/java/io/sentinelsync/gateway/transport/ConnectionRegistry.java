@@ -11,7 +11,7 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.OverloadException;
-import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SendShares;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rpc.EvictableSockets;
 import java.lang.management.ManagementFactory;
@@ -33,11 +33,6 @@ public final class ConnectionRegistry {
 
     /** File descriptors that clients cannot take from logs and from connections to nodes and the source. */
     private static final long RESERVED_DESCRIPTORS = 1024;
-
-    private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
-
-    /** Applies while only large rows wait, in addition to the time that {@link PeerBufferEstimator} allows. */
-    private static final long MAX_LARGE_STALL_NANOS = SECONDS.toNanos(15);
 
     private final Set<StreamConnection> streams = ConcurrentHashMap.newKeySet();
     private final Map<EventLoop, WriteScheduler> writeSchedulers = new ConcurrentHashMap<>();
@@ -191,22 +186,20 @@ public final class ConnectionRegistry {
     }
 
     /** Disconnects clients that have stopped reading, if others need their buffers. They resume from their positions. */
-    public void closeStalledStreams(SendBudget budget) {
-        boolean isExhausted = budget.isExhausted();
-        if (!isExhausted && !budget.isLargeShareExhausted()) {
+    public void closeStalledStreams(SendShares shares) {
+        boolean isExhausted = shares.getNodeBudget().isExhausted();
+        boolean hasWaitingLines = isExhausted || shares.getNodeBudget().isLargeShareExhausted();
+        Set<SendShares.Share> blockedShares = shares.takeBlockedShares();
+        if (!hasWaitingLines && blockedShares.isEmpty()) {
             return;
         }
-        long timeoutNanos = isExhausted ? MAX_STALL_NANOS : MAX_LARGE_STALL_NANOS;
         ServiceException failure = GatewayError.LIMIT_EXCEEDED.createException(
-                "The node has reached maxBufferedBytes and this client is not reading.");
+                "The node has reached maxBufferedBytes, or this user's share of it, and this client is not reading.");
         for (StreamConnection stream : streams) {
-            if (stream.getStalledNanos() <= timeoutNanos) {
-                continue;
-            }
-            if (isExhausted) {
-                stream.failIfNotReading(timeoutNanos, failure);
-            } else {
-                stream.failIfNotReadingLargeLines(timeoutNanos, failure);
+            boolean isUserBlocked = blockedShares.contains(stream.getSendShare());
+            if (hasWaitingLines || isUserBlocked) {
+                stream.failIfNotReading(
+                        isExhausted || (isUserBlocked && stream.getSendShare().isExhausted()), failure);
             }
         }
     }

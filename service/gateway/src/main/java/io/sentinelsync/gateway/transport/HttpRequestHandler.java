@@ -37,7 +37,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     static final int MAX_HEADER_BYTES = 40 * 1024;
 
     /** Above the 60 s for which load balancers commonly keep an idle connection. */
-    private static final long REQUEST_TIMEOUT_SECONDS = 65;
+    static final long REQUEST_TIMEOUT_SECONDS = 65;
 
     private final Channel channel;
     private final TransportContext context;

@@ -2,6 +2,7 @@ package io.sentinelsync.gateway.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -87,12 +88,12 @@ final class HttpStreamConnection extends StreamConnection {
     }
 
     @Override
-    ChannelFuture writeResponseEnd() {
+    void endResponse() {
         Bytes trailer = bodyEncoder.finishBody();
         if (trailer.length() > 0) {
             Futures.ignoreResult(writeEncoded(List.of(trailer), trailer.length()));
         }
-        return writeEncoded(List.of(), 0);
+        writeEncoded(List.of(), 0).addListener(ChannelFutureListener.CLOSE);
     }
 
     @Override

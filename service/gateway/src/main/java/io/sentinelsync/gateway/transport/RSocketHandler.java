@@ -25,7 +25,6 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.gateway.GatewayError;
-import io.sentinelsync.gateway.protocol.Deflate;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
 import io.sentinelsync.gateway.protocol.RequestParser;
 import java.util.ArrayList;
@@ -37,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles the client's frames on a WebSocket: one SETUP, then one stream request with its credits. */
 final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> implements UploadLimiter.Receiver {
-    private static final long REQUEST_TIMEOUT_SECONDS = 30;
     private static final long REFUSAL_CLOSE_DELAY_MILLIS = 100;
     private static final int MAX_DEFERRED_MESSAGES = 8;
 
@@ -53,6 +51,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     private final RequestQueue connectQueue;
     private final Runnable requestWaitCanceller;
     private final boolean isCompressionEnabled;
+    private final MessageInflater inflater = new MessageInflater();
     private final long arrivedAtNanos = System.nanoTime();
     /** Null before SETUP. */
     private @Nullable CompletableFuture<Caller> authentication;
@@ -60,6 +59,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     private boolean hasBsonMetadata;
     private boolean hasBsonData;
     private boolean hasInflatedLargeMessage;
+    private boolean isFailed;
     /** The messages that arrived while the token was being verified or a worker was inflating; null at other times. */
     private @Nullable List<Message> deferredMessages;
 
@@ -80,7 +80,8 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         this.ruleSet = ruleSet;
         this.context = context;
         this.uploadLimiter = uploadLimiter;
-        this.requestWaitCanceller = context.connections().awaitRequest(channel, REQUEST_TIMEOUT_SECONDS);
+        this.requestWaitCanceller =
+                context.connections().awaitRequest(channel, HttpRequestHandler.REQUEST_TIMEOUT_SECONDS);
     }
 
     /** Completes the WebSocket handshake. */
@@ -162,10 +163,15 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
             }
             return;
         }
-        int maxBytes =
-                Math.min(UploadLimiter.MAX_ANONYMOUS_BYTES, context.limits().maxRequestBytes());
+        if (isFailed) {
+            // The rest of one read can have hundreds of messages, each of which would be inflated in vain.
+            return;
+        }
+        int maxBytes = Math.min(
+                inflater.admitMessage(message.content().length()),
+                context.limits().maxRequestBytes());
         Bytes content =
-                message.isCompressed() ? Deflate.inflateMessage(message.content(), maxBytes) : message.content();
+                message.isCompressed() ? inflater.inflateMessage(message.content(), maxBytes) : message.content();
         if (content != null) {
             handleFrame(content);
         } else if (caller != null && stream == null && !hasInflatedLargeMessage) {
@@ -181,7 +187,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
         int maxBytes = context.limits().maxRequestBytes();
         long assumedBytes = UploadLimiter.MAX_ANONYMOUS_BYTES + (long) ASSUMED_COMPRESSION_RATIO * compressed.length();
         return context.parseRequest(authenticated, (int) Math.min(maxBytes, assumedBytes), () -> {
-            Bytes content = Deflate.inflateMessage(compressed, maxBytes);
+            Bytes content = inflater.inflateMessage(compressed, maxBytes);
             if (content == null) {
                 throw createExpansionError(maxBytes);
             }
@@ -218,6 +224,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     }
 
     private void handleFrame(Bytes content) {
+        inflater.finishMessage();
         RSocketFrame frame = RSocketFrame.parse(content);
         runOrFail(frame.streamId(), () -> dispatchFrame(frame));
     }
@@ -315,6 +322,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
     }
 
     private void failConnection(int streamId, ServiceException failure) {
+        isFailed = true;
         recordFailure(failure);
         context.connections()
                 .sendRefusal(
@@ -330,7 +338,7 @@ final class RSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> i
 
     /** Keeps one reply in flight, so that a client which does not read cannot fill the socket's queue. */
     private void sendReply(WebSocketFrame reply) {
-        if (lastReply == null || lastReply.isDone()) {
+        if ((lastReply == null || lastReply.isDone()) && (stream == null || stream.admitReply())) {
             lastReply = channel.writeAndFlush(reply);
         } else {
             reply.release();

@@ -12,11 +12,13 @@ import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.gateway.protocol.Encoding;
 import io.sentinelsync.gateway.protocol.RSocketFrame;
 import io.sentinelsync.gateway.protocol.SyncLine;
+import io.sentinelsync.rpc.TcpSendState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** A sync stream as an RSocket request-stream. Each BSON line consumes one of the client's credits. */
 final class RSocketStreamConnection extends StreamConnection {
@@ -33,6 +35,11 @@ final class RSocketStreamConnection extends StreamConnection {
     private final boolean isCompressionEnabled;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>(2);
     private long credit;
+
+    /** The socket's state when it had delivered every line that has credit; null unless replies have followed those lines. */
+    private @Nullable TcpSendState stateBeforeReplies;
+
+    private long repliesStartedAtNanos;
     private int bytesSinceKeepalive;
 
     RSocketStreamConnection(
@@ -55,6 +62,32 @@ final class RSocketStreamConnection extends StreamConnection {
     void addCredit(int lineCount) {
         credit = Math.min(credit + lineCount, Integer.MAX_VALUE);
         writePendingLines();
+    }
+
+    /**
+     * Must precede each reply to a ping or a keepalive, which is no progress of the lines. Returns false once the token has expired,
+     * because replies would keep the connection open.
+     */
+    boolean admitReply() {
+        if (credit == 0 && stateBeforeReplies == null && channel.isActive()) {
+            TcpSendState state = TcpSendState.readState(channel);
+            // A transport that cannot tell reports no acknowledged bytes.
+            if (state.acknowledgedBytes() > 0 && state.unacknowledgedBytes() == 0) {
+                stateBeforeReplies = state;
+                repliesStartedAtNanos = System.nanoTime();
+            }
+        }
+        return !isExpired();
+    }
+
+    @Override
+    TcpSendState readLineSendState() {
+        if (stateBeforeReplies == null) {
+            return super.readLineSendState();
+        }
+        long elapsedNanos = System.nanoTime() - repliesStartedAtNanos;
+        return new TcpSendState(
+                stateBeforeReplies.idleNanos() + elapsedNanos, stateBeforeReplies.acknowledgedBytes(), 0, 0);
     }
 
     @Override
@@ -93,10 +126,11 @@ final class RSocketStreamConnection extends StreamConnection {
         return promise;
     }
 
+    /** Does not close, because the client's next frame would then cause a reset, which discards the lines that it has not read. */
     @Override
-    ChannelFuture writeResponseEnd() {
-        return channel.writeAndFlush(
-                RSocketHandler.createMessage(channel, createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY)));
+    void endResponse() {
+        Futures.ignoreResult(channel.writeAndFlush(
+                RSocketHandler.createMessage(channel, createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY))));
     }
 
     @Override
@@ -109,6 +143,7 @@ final class RSocketStreamConnection extends StreamConnection {
     private void writePendingLines() {
         while (!pendingWrites.isEmpty() && (credit > 0 || !channel.isActive())) {
             credit--;
+            stateBeforeReplies = null;
             PendingWrite write = pendingWrites.element();
             EncodedLine line = write.lines().next();
             int lastIndex = line.fragments().size() - 1;

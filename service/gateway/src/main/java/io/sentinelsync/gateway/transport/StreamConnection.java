@@ -3,6 +3,7 @@ package io.sentinelsync.gateway.transport;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -20,6 +21,7 @@ import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SendShares;
 import io.sentinelsync.gateway.sync.Session;
 import io.sentinelsync.gateway.sync.SessionOutput;
 import io.sentinelsync.rpc.TcpSendState;
@@ -48,6 +50,11 @@ abstract class StreamConnection implements SessionOutput {
     private static final int EXPIRY_NOTICE_SECONDS = 60;
 
     static final long CLOSE_TIMEOUT_MILLIS = 2_000;
+    private static final long MAX_STALL_NANOS = SECONDS.toNanos(2);
+
+    /** Applies in addition to the time that {@link PeerBufferEstimator} allows. */
+    private static final long MAX_LARGE_STALL_NANOS = SECONDS.toNanos(15);
+
     private static final long MAX_START_DELAY_MILLIS = 10_000;
 
     /** Includes the wait for admission, and is below the SDKs' shortest timeout of 30 s. */
@@ -83,6 +90,7 @@ abstract class StreamConnection implements SessionOutput {
     private final TransportContext context;
     private final WriteScheduler writeScheduler;
     private final KeepaliveTimer.Entry keepalive;
+    private final SendShares.Share sendShare;
     private final String userId;
     private final long expiresAtMillis;
     private final AtomicInteger unsentBytes = new AtomicInteger();
@@ -113,6 +121,7 @@ abstract class StreamConnection implements SessionOutput {
         this.context = context;
         this.writeScheduler = context.connections().getWriteScheduler(channel.eventLoop());
         this.keepalive = context.connections().getKeepaliveTimer(channel.eventLoop()).new Entry(this::sendKeepalive);
+        this.sendShare = context.sendShares().getShare(user.computeUserKey());
         this.userId = user.userId();
         this.expiresAtMillis = user.expiresAtMillis();
     }
@@ -122,7 +131,8 @@ abstract class StreamConnection implements SessionOutput {
     /** Runs on a worker if {@code isBulk}; calls never overlap. */
     abstract EncodedBatch encodeLines(List<SyncLine> lines, boolean isBulk, BinaryWriter buffer);
 
-    abstract ChannelFuture writeResponseEnd();
+    /** Follows the last line. The channel closes at the latest when its client stops reading. */
+    abstract void endResponse();
 
     abstract ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted);
 
@@ -185,7 +195,8 @@ abstract class StreamConnection implements SessionOutput {
             progressAtNanos = System.nanoTime();
         }
         unsentBytes.addAndGet(size);
-        context.sendBudget().addBytes(size);
+        int largeSize = SendBudget.isLarge(size) ? size : 0;
+        sendShare.addBytes(size, largeSize);
         boolean isConfirmation = priority == Priority.CONFIRMATION;
         boolean needsScheduling;
         synchronized (this) {
@@ -195,10 +206,7 @@ abstract class StreamConnection implements SessionOutput {
             }
             queuedBatch.lines.addAll(lines);
             queuedBatch.estimatedSize += size;
-            if (SendBudget.isLarge(size)) {
-                queuedBatch.largeSize += size;
-                context.sendBudget().addLargeBytes(size);
-            }
+            queuedBatch.largeSize += largeSize;
             queuedBatch.isBulk |= priority == Priority.BULK;
             queuedBatch.isConfirmation |= isConfirmation;
         }
@@ -299,41 +307,52 @@ abstract class StreamConnection implements SessionOutput {
         return unsentBytes.get() > 0;
     }
 
-    /** Returns the time for which lines have been waiting with no write completing, or 0. Thread-safe. */
-    final long getStalledNanos() {
-        return unsentBytes.get() == 0 ? 0 : System.nanoTime() - progressAtNanos;
+    final boolean isExpired() {
+        return isExpired;
     }
 
-    /** Fails the response if a write is pending and the socket has sent no data for {@code timeoutNanos}. Thread-safe. */
-    final void failIfNotReading(long timeoutNanos, ServiceException failure) {
-        channel.eventLoop().execute(() -> {
-            // One write can take minutes, and only the kernel sees each step of its progress.
-            if (pendingWriteCount > 0
-                    && channel.isActive()
-                    && TcpSendState.readState(channel).idleNanos() > timeoutNanos) {
-                failResponse(failure);
-            }
-        });
+    /** Thread-safe. */
+    final SendShares.Share getSendShare() {
+        return sendShare;
     }
 
     /**
-     * Fails the response if a large write is pending, and the client has had {@code timeoutNanos} more than it needs to
-     * read the acknowledged data. Unlike a page of small rows, such a write restarts after a disconnect. Thread-safe.
+     * Fails the response if a write is pending and the client has stopped reading. A page of small rows resumes after a disconnect, so
+     * it gets little time. A large row would restart, so its client first gets the time to read what a proxy has buffered. Thread-safe.
+     *
+     * @param includesSmallLines false if only the share of large rows is exhausted
      */
-    final void failIfNotReadingLargeLines(long timeoutNanos, ServiceException failure) {
+    final void failIfNotReading(boolean includesSmallLines, ServiceException failure) {
+        long timeoutNanos = includesSmallLines ? MAX_STALL_NANOS : MAX_LARGE_STALL_NANOS;
+        if (unsentBytes.get() == 0 || System.nanoTime() - progressAtNanos <= timeoutNanos) {
+            return;
+        }
         channel.eventLoop().execute(() -> {
-            if (pendingLargeBytes == 0 || !channel.isActive()) {
+            if (pendingWriteCount == 0 || !channel.isActive()) {
                 return;
             }
-            if (peerBuffer == null) {
-                peerBuffer = new PeerBufferEstimator();
-            }
-            TcpSendState state = TcpSendState.readState(channel);
-            if (state.idleNanos() > timeoutNanos
-                    && peerBuffer.estimateIdleNanos(state, System.nanoTime()) > timeoutNanos) {
+            // One write can take minutes, and only the kernel sees each step of its progress.
+            if (pendingLargeBytes > 0
+                    ? isPeerIdle(MAX_LARGE_STALL_NANOS)
+                    : includesSmallLines && readLineSendState().idleNanos() > MAX_STALL_NANOS) {
                 failResponse(failure);
             }
         });
+    }
+
+    /** Returns the socket's state, in which only the stream's lines count as sent data. Requires an active channel. */
+    TcpSendState readLineSendState() {
+        return TcpSendState.readState(channel);
+    }
+
+    /** Returns whether the client has had {@code timeoutNanos} more than it needs to read the acknowledged data. */
+    private boolean isPeerIdle(long timeoutNanos) {
+        if (peerBuffer == null) {
+            peerBuffer = new PeerBufferEstimator();
+        }
+        TcpSendState state = readLineSendState();
+        return state.idleNanos() > timeoutNanos
+                && peerBuffer.estimateIdleNanos(state, System.nanoTime()) > timeoutNanos;
     }
 
     final void writeQueuedLines() {
@@ -397,7 +416,7 @@ abstract class StreamConnection implements SessionOutput {
                     requireNonNull(delivery).recordWrittenCheckpoint(completedMillis, this, context.metrics());
                 }
                 if (isLast) {
-                    writeResponseEnd().addListener(ChannelFutureListener.CLOSE);
+                    endResponse();
                 }
             });
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -419,11 +438,8 @@ abstract class StreamConnection implements SessionOutput {
     private void releaseBytes(int byteCount, int largeSize) {
         pendingWriteCount--;
         pendingLargeBytes -= largeSize;
-        if (largeSize > 0) {
-            context.sendBudget().addLargeBytes(-largeSize);
-        }
         progressAtNanos = System.nanoTime();
-        context.sendBudget().addBytes(-byteCount);
+        sendShare.addBytes(-byteCount, -largeSize);
         int previous = unsentBytes.getAndAdd(-byteCount);
         if (previous >= MAX_UNSENT_BYTES && previous - byteCount < MAX_UNSENT_BYTES && session != null) {
             session.resumeOutput();
@@ -463,8 +479,27 @@ abstract class StreamConnection implements SessionOutput {
             isExpired = true;
             closeCause = "The token expired.";
             Futures.logFailure(requireNonNull(session).close());
-            scheduleClose();
+            closeWhenPeerIsIdle();
         }
+    }
+
+    /**
+     * Lets the client read the lines that were queued while its token was valid. A row cannot be resumed, so one that takes longer than
+     * a token lasts would otherwise never arrive.
+     */
+    private void closeWhenPeerIsIdle() {
+        PeriodicTasks.scheduleOnce(
+                channel.eventLoop(),
+                () -> {
+                    if (!channel.isActive()
+                            || isPeerIdle(pendingLargeBytes > 0 ? MAX_LARGE_STALL_NANOS : MAX_STALL_NANOS)) {
+                        Futures.ignoreResult(channel.close());
+                    } else {
+                        closeWhenPeerIsIdle();
+                    }
+                },
+                CLOSE_TIMEOUT_MILLIS,
+                MILLISECONDS);
     }
 
     private void cancelTimers() {

@@ -9,7 +9,7 @@ import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.protocol.RequestParser;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.sync.RuleSetActor;
-import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SendShares;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +29,7 @@ public record TransportContext(
         Map<String, RuleSetActor> actors,
         Supplier<CompletableFuture<?>> actorRefresher,
         ConnectionRegistry connections,
-        SendBudget sendBudget,
+        SendShares sendShares,
         UploadBudget uploadBudget,
         TransportMetrics metrics,
         RefusedUsers refusedUsers,

@@ -12,11 +12,11 @@ import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.Subscription;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connects clients whose short request resolves to the product of two lists. The clock is virtual. */
 class BucketBudgetTest {
@@ -90,9 +90,6 @@ class BucketBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A connection does not replace the half-open ones of its client ID, which keep their reservations.",
-            withExceptions = AssertionError.class)
     void admitsDeviceWhoseEarlierConnectionsWereNeverClosed() {
         startSimulation(Map.of("maxBucketsPerUser", 2_500));
         for (int count = 0; count < 2; count++) {
@@ -105,6 +102,20 @@ class BucketBudgetTest {
         simulation.advanceTime(60_000);
 
         assertThat(reconnected.outcome).isEqualTo(SYNCED);
+    }
+
+    @Test
+    void replacesOnlyTheOldestConnectionOfTheSameDeviceAtTheConnectionLimit() {
+        startSimulation(Map.of("maxConnectionsPerUser", 3));
+        List<Client> clients = new ArrayList<>();
+        for (String clientId : List.of("phone", "tablet", "tablet", "tablet", "laptop")) {
+            clients.add(new Client("ben", clientId, 1, ""));
+            simulation.deliverMessages();
+        }
+
+        assertThat(clients)
+                .extracting(client -> client.outcome.equals(SYNCED))
+                .containsExactly(true, false, true, true, false);
     }
 
     private void startSimulation(Map<String, ?> limitOverrides) {

@@ -31,6 +31,7 @@ final class Simulation {
     final ModelSource source;
     final ModelStream firstStream;
     final SendBudget sendBudget = new SendBudget(1 << 20);
+    final SendShares sendShares = new SendShares(sendBudget);
     final BucketBudget bucketBudget;
     final AdmissionSlots admissionSlots;
     long tickDelayNanos;
@@ -77,7 +78,7 @@ final class Simulation {
                     () -> MILLISECONDS.toNanos(nowMillis),
                     random::nextLong,
                     limits,
-                    sendBudget,
+                    sendShares,
                     bucketBudget,
                     admissionSlots,
                     new PageCache(1 << 20),

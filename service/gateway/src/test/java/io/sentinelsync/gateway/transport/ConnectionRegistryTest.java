@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionRegistryTest {
     private static final int SOCKET_LIMIT = 1000;
@@ -96,9 +95,6 @@ class ConnectionRegistryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A WebSocket has 30 s for its request, although an HTTP request has 65 s.",
-            withExceptions = AssertionError.class)
     void keepsWebSocketThatNeeds45SecondsForItsRequest() {
         EmbeddedChannel channel = openSocket();
         var uploadLimiter = new UploadLimiter(channel, context);

@@ -9,6 +9,7 @@ import io.sentinelsync.gateway.GatewaySettings;
 import io.sentinelsync.gateway.TokenSettings;
 import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.sync.SendBudget;
+import io.sentinelsync.gateway.sync.SendShares;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class TransportContexts {
                 Map.of(),
                 CompletableFuture::allOf,
                 connections,
-                new SendBudget(limits.maxBufferedBytes()),
+                new SendShares(new SendBudget(limits.maxBufferedBytes())),
                 new UploadBudget(limits),
                 new TransportMetrics(new SimpleMeterRegistry(), new TraceLog()),
                 new RefusedUsers(),

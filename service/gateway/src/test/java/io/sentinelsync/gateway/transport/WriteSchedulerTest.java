@@ -59,7 +59,7 @@ class WriteSchedulerTest {
         runAllTasks();
 
         assertThat(writeOrder).startsWith(0, 1, 2, 3, 40).hasSize(CONNECTION_COUNT);
-        assertThat(context.sendBudget().getUsedBytes()).isZero();
+        assertThat(context.sendShares().getNodeBudget().getUsedBytes()).isZero();
     }
 
     private static List<SyncLine> createLines(int count) {
@@ -105,9 +105,7 @@ class WriteSchedulerTest {
         }
 
         @Override
-        ChannelFuture writeResponseEnd() {
-            return channel.newSucceededFuture();
-        }
+        void endResponse() {}
 
         @Override
         ChannelFuture writeFailure(ServiceException failure, boolean isResponseStarted) {

@@ -160,11 +160,10 @@ final class SettingsReader {
                 section.getOrDefault("max_request_bytes", defaults.maxRequestBytes()),
                 // gateway.limits.max_buffered_bytes (a sixth of the heap's size, at most 512 MiB): Responses that
                 // sockets have not accepted yet. Beyond it, only confirmations are sent, up to a further quarter, and
-                // clients whose sockets
-                // have sent nothing for 2 s are disconnected. Rows of 1 MiB or more share half of it; beyond that they
-                // wait, also for a confirmation. A client that holds such a row is then disconnected after 15 s
-                // without progress, plus up to 105 s in which it can read at 16 KiB/s what its socket or proxy has
-                // accepted.
+                // clients whose sockets have sent no line for 2 s are disconnected. Rows of 1 MiB or more share half of
+                // it; beyond that they wait, also for a confirmation. A client that holds such a row is disconnected
+                // only after 15 s without progress, plus up to 105 s in which it can read at 16 KiB/s what its socket
+                // or proxy has accepted. A quarter of each limit applies to each user.
                 section.getOrDefault("max_buffered_bytes", defaults.maxBufferedBytes()),
                 // gateway.limits.max_token_lifetime: A token that lasts longer gets 401.
                 section.getOrDefault("max_token_lifetime", defaults.maxTokenLifetime()),
