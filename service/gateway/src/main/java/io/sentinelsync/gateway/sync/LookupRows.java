@@ -29,7 +29,15 @@ public final class LookupRows {
     /** A history can add rows before it removes others. If it removes over half of them, storage sweeps the bucket. */
     private static final int MAX_REPLAYED_ROW_COUNT = 2 * MAX_ROW_COUNT;
 
-    private static final int PAGE_BYTES = 1 << 20;
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    /**
+     * The first read has this size for each lookup, and each later one is larger by {@link #PAGE_GROWTH_FACTOR}. So the bytes in
+     * transit are proportional to what the subscribers and the earlier pages have reserved, and no read waits for memory.
+     */
+    private static final int FIRST_PAGE_BYTES = 4 * BucketBudget.BYTES_PER_BUCKET;
+
+    private static final int PAGE_GROWTH_FACTOR = 4;
 
     /** The map's entry and slot, two {@link Bytes} and the headers of their arrays. */
     private static final int ROW_OVERHEAD_BYTES = 144;
@@ -68,6 +76,7 @@ public final class LookupRows {
                         buckets.stream()
                                 .map(bucket -> new BucketRange(bucket, 0))
                                 .toList(),
+                        budget == null ? MAX_PAGE_BYTES : (long) FIRST_PAGE_BYTES * buckets.size(),
                         result)
                 .whenComplete((rows, failure) -> {
                     if (failure != null) {
@@ -77,11 +86,16 @@ public final class LookupRows {
     }
 
     private static CompletableFuture<Map<String, LookupRows>> readRanges(
-            BucketReader storage, ReadPoint point, List<BucketRange> ranges, Map<String, LookupRows> result) {
+            BucketReader storage,
+            ReadPoint point,
+            List<BucketRange> ranges,
+            long requestedBytes,
+            Map<String, LookupRows> result) {
         if (ranges.isEmpty()) {
             return CompletableFuture.completedFuture(result);
         }
-        return storage.readPages(point, ranges, PAGE_BYTES).thenCompose(pages -> {
+        int pageBytes = (int) Math.min(MAX_PAGE_BYTES, requestedBytes);
+        return storage.readPages(point, ranges, pageBytes).thenCompose(pages -> {
             List<BucketRange> nextRanges = new ArrayList<>();
             for (BucketPage page : pages) {
                 LookupRows bucketRows = requireNonNull(result.get(page.bucket()));
@@ -91,7 +105,7 @@ public final class LookupRows {
                     nextRanges.add(page.getNextRange());
                 }
             }
-            return readRanges(storage, point, nextRanges, result);
+            return readRanges(storage, point, nextRanges, (long) PAGE_GROWTH_FACTOR * pageBytes, result);
         });
     }
 

@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The budget has room for one lookup of ROW_COUNT rows, and not for two. */
 class LookupBudgetTest {
@@ -77,9 +76,6 @@ class LookupBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Pages in transit are not reserved; see journal/bugs/storage/bug-buffers-outside-memory-budget.md",
-            withExceptions = AssertionError.class)
     void limitsPagesInTransitToBudget() {
         var requestedBytes = new AtomicLong();
         BucketReader storage = Reflection.newProxy(BucketReader.class, (proxy, method, arguments) -> {
