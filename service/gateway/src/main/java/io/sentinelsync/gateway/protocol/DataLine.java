@@ -67,6 +67,12 @@ public final class DataLine implements SyncLine {
         return after <= afterOpId && afterOpId < operations.get(0).opId();
     }
 
+    public boolean hasPutThrough(long opId) {
+        return operations.stream()
+                .takeWhile(operation -> operation.opId() <= opId)
+                .anyMatch(operation -> operation.kind() == Operation.Kind.PUT);
+    }
+
     public boolean startsWithClear() {
         return operations.get(0).kind() == Operation.Kind.CLEAR;
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.StreamId;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +81,9 @@ final class CheckpointTransfer {
     private @Nullable PartialCheckpoints partials;
 
     private List<SyncLine> unsentLines = new ArrayList<>(4);
+    /** The elements of {@link #unsentLines} that only partial checkpoints need, compared by identity. */
+    private Set<SyncLine> unsentPartialLines = Set.of();
+
     private int unsentBytes;
     /** The size of all lines so far, sent or not. */
     private long totalBytes;
@@ -184,6 +189,7 @@ final class CheckpointTransfer {
         if (!unsentLines.isEmpty()) {
             session.sendLines(unsentLines, isBulk);
             unsentLines = new ArrayList<>();
+            unsentPartialLines = Set.of();
             unsentBytes = 0;
         }
     }
@@ -377,9 +383,9 @@ final class CheckpointTransfer {
         if (!obsoleteMarkers.isEmpty()) {
             addDifference(List.of(), obsoleteMarkers);
         }
-        if (partials != null) {
+        if (!unsentPartialLines.isEmpty()) {
             // The whole checkpoint is in the same write, so the client gains nothing from applying a part of it first.
-            unsentLines.removeIf(SyncLine.PartialComplete.class::isInstance);
+            unsentLines.removeAll(unsentPartialLines);
         }
         addLine(new SyncLine.Complete(getCheckpointId()));
         flushLines();
@@ -391,8 +397,18 @@ final class CheckpointTransfer {
     private boolean addPartialCheckpoint(BucketCursor next, int nextBytes) {
         OptionalInt priority =
                 partials == null ? OptionalInt.empty() : partials.takeCompletedPriority(next, totalBytes + nextBytes);
-        priority.ifPresent(value -> addLine(new SyncLine.PartialComplete(getCheckpointId(), value)));
-        return priority.isPresent();
+        if (priority.isEmpty()) {
+            return false;
+        }
+        List<SyncLine> lines = session.getMarkers()
+                .createPartialLines(
+                        new SyncLine.PartialComplete(getCheckpointId(), priority.getAsInt()), hasWriteCheckpoint, view);
+        if (unsentPartialLines.isEmpty()) {
+            unsentPartialLines = Sets.newIdentityHashSet();
+        }
+        unsentPartialLines.addAll(lines);
+        lines.forEach(this::addLine);
+        return true;
     }
 
     private void addPages(List<Page> pages, Deque<BucketCursor> cursors) {
@@ -473,6 +489,12 @@ final class CheckpointTransfer {
     }
 
     private void addData(DataLine line, BucketCursor cursor) {
+        if (partials != null && partials.mayReplaceLaterVersion(cursor, line)) {
+            partials = null;
+            session.getMarkers()
+                    .withholdPartialCheckpoints(getCheckpointId(), hasWriteCheckpoint, view)
+                    .forEach(this::addLine);
+        }
         addLine(line);
         if (partials != null) {
             partials.recordSentOperations(cursor, line.getOperationCount(), readClock());

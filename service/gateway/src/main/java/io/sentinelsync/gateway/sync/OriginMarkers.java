@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *       has committed the cutover request with that nonce or a later one, even after a reconnect with rows (P3).
  *   <li>{@code STREAM#~rules-ID} is in every checkpoint of a rule set with partial checkpoints. It names the rules of the rows
  *       that the client shows. A partial checkpoint of other rules would mix old and new rows (I16), and the client deletes its
- *       old buckets at the announcement, so after a reconnect nothing else shows that a change is incomplete.
+ *       old buckets at the announcement, so after a reconnect nothing else shows that a change is incomplete. A client that
+ *       reports the ID 0 gets no partial checkpoint before its next whole one.
  * </ul>
  *
  * A marker selects no stream or bucket, so a forged one affects only its sender.
@@ -161,16 +162,64 @@ final class OriginMarkers {
         boolean isFull = line.streams() != null;
         List<CheckpointLine.Bucket> buckets = new ArrayList<>(line.buckets());
         for (String name : isFull ? storedNames : addedNames) {
-            buckets.add(new CheckpointLine.Bucket(name, 0, 1, LOWEST_PRIORITY, List.of()));
+            buckets.add(createAnnouncement(name));
         }
         List<String> removedNames = new ArrayList<>(line.removedBuckets());
         removedNames.addAll(subtractNames(previousNames, storedNames));
         output.accept(new CheckpointLine(
                 line.checkpointId(), line.hasWriteCheckpoint(), buckets, removedNames, line.streams()));
-        for (String name : addedNames) {
-            var move = new Operation(name, line.checkpointId(), Operation.Kind.MOVE, 0, Bytes.EMPTY, Bytes.EMPTY);
-            output.accept(new DataLine(name, 0, false, List.of(move), view.getDecompressor(), false));
+        addedNames.forEach(name -> output.accept(createDataLine(name, line.checkpointId(), view)));
+    }
+
+    /**
+     * Returns the lines of a partial checkpoint. The client has the marker of unknown rules while it applies that checkpoint. If it
+     * fails there, it reconnects with the marker and gets a whole checkpoint, instead of failing again at each connect. An SDK applies
+     * no removal at a partial checkpoint, so it fails if a value of a unique column has moved to another row.
+     */
+    List<SyncLine> createPartialLines(SyncLine.PartialComplete partial, boolean hasWriteCheckpoint, StreamView view) {
+        List<SyncLine> lines =
+                new ArrayList<>(createUnknownRulesLines(partial.checkpointId(), hasWriteCheckpoint, view));
+        boolean isMarkerAdded = !lines.isEmpty();
+        lines.add(partial);
+        if (isMarkerAdded) {
+            lines.add(new CheckpointLine(
+                    partial.checkpointId(),
+                    hasWriteCheckpoint,
+                    List.of(),
+                    List.of(formatRulesMarker(view, UNKNOWN_RULES_ID)),
+                    null));
         }
+        return lines;
+    }
+
+    /** Returns the lines after which the client gets no partial checkpoint before its next whole one, even if it reconnects. */
+    List<SyncLine> withholdPartialCheckpoints(long checkpointId, boolean hasWriteCheckpoint, StreamView view) {
+        List<SyncLine> lines = createUnknownRulesLines(checkpointId, hasWriteCheckpoint, view);
+        appliedRulesId = UNKNOWN_RULES_ID;
+        storedNames = Stream.concat(storedNames.stream(), Stream.of(formatRulesMarker(view)))
+                .distinct()
+                .toList();
+        return lines;
+    }
+
+    /** Returns no line if the client has that marker. */
+    private List<SyncLine> createUnknownRulesLines(long checkpointId, boolean hasWriteCheckpoint, StreamView view) {
+        String name = formatRulesMarker(view, UNKNOWN_RULES_ID);
+        return storedNames.contains(name)
+                ? List.of()
+                : List.of(
+                        new CheckpointLine(
+                                checkpointId, hasWriteCheckpoint, List.of(createAnnouncement(name)), List.of(), null),
+                        createDataLine(name, checkpointId, view));
+    }
+
+    private static CheckpointLine.Bucket createAnnouncement(String name) {
+        return new CheckpointLine.Bucket(name, 0, 1, LOWEST_PRIORITY, List.of());
+    }
+
+    private static DataLine createDataLine(String name, long checkpointId, StreamView view) {
+        var move = new Operation(name, checkpointId, Operation.Kind.MOVE, 0, Bytes.EMPTY, Bytes.EMPTY);
+        return new DataLine(name, 0, false, List.of(move), view.getDecompressor(), false);
     }
 
     /**
@@ -191,7 +240,11 @@ final class OriginMarkers {
     }
 
     private String formatRulesMarker(StreamView view) {
-        return view.getStreamId() + RULES_INFIX + appliedRulesId;
+        return formatRulesMarker(view, appliedRulesId);
+    }
+
+    private static String formatRulesMarker(StreamView view, @Nullable StreamId rulesId) {
+        return view.getStreamId() + RULES_INFIX + rulesId;
     }
 
     private static List<String> subtractNames(List<String> names, List<String> excludedNames) {

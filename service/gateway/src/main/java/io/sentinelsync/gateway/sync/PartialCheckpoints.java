@@ -2,6 +2,9 @@ package io.sentinelsync.gateway.sync;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.sentinelsync.gateway.protocol.DataLine;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.storage.BucketSummary;
 import java.util.HashMap;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -30,7 +34,11 @@ final class PartialCheckpoints {
     private static final long MIN_PROGRESS_NANOS = MILLISECONDS.toNanos(250);
 
     private final List<BucketCursor> cursors;
+    private final BucketResolver resolver;
     private final long announcedAtNanos;
+
+    /** By bucket prefix and priority, the highest operation ID that the client can have received before the announcement. */
+    private final Table<String, Integer, Long> lastOpIds = HashBasedTable.create();
 
     /** The priorities after which a partial checkpoint is allowed. */
     private final NavigableSet<Integer> boundaries = new TreeSet<>();
@@ -59,9 +67,15 @@ final class PartialCheckpoints {
         this.mayBeSmall = isLive;
         this.announcedAtNanos = nowNanos;
         this.cursors = cursors;
+        this.resolver = resolver;
         for (int index = 0; index < cursors.size(); index++) {
             BucketCursor cursor = cursors.get(index);
             boundaries.add(cursor.getAnnouncedPriority());
+            long lastOpId = Math.min(cursor.getAfterOpId(), summaries.get(index).lastOpId());
+            // The cursors are in the order of their priorities, and no bucket precedes those of the first.
+            if (lastOpId > 0 && boundaries.size() > 1) {
+                lastOpIds.row(getPrefix(cursor)).merge(cursor.getAnnouncedPriority(), lastOpId, Math::max);
+            }
             netOperationCount -= Math.max(0, summaries.get(index).count() - cursor.getAnnouncedCount());
         }
         boundaries.pollLast();
@@ -78,9 +92,7 @@ final class PartialCheckpoints {
         Map<String, IntSummaryStatistics> prioritiesByPrefix = new HashMap<>();
         for (BucketCursor cursor : cursors) {
             prioritiesByPrefix
-                    .computeIfAbsent(
-                            SyncRules.getBucketPrefix(cursor.getBucket().getName()),
-                            prefix -> new IntSummaryStatistics())
+                    .computeIfAbsent(getPrefix(cursor), prefix -> new IntSummaryStatistics())
                     .accept(cursor.getAnnouncedPriority());
         }
         for (List<String> pair : prefixPairs) {
@@ -92,6 +104,26 @@ final class PartialCheckpoints {
                         .clear();
             }
         }
+    }
+
+    /**
+     * Returns whether a partial checkpoint could publish a row of {@code line} over a later version from a bucket of a lower priority,
+     * which no later checkpoint would restore. Rules cannot exclude that, because the keys 1 and "1" give one row ID. It takes a PUT
+     * below the position of such a bucket, as in a bucket that is new to the client.
+     */
+    boolean mayReplaceLaterVersion(BucketCursor cursor, DataLine line) {
+        Integer boundary = boundaries.ceiling(cursor.getAnnouncedPriority());
+        if (boundary == null) {
+            return false;
+        }
+        Set<String> prefixes = resolver.getPrefixesOfSameTable(getPrefix(cursor));
+        return prefixes.stream()
+                .flatMap(prefix -> lastOpIds.row(prefix).entrySet().stream())
+                .anyMatch(entry -> entry.getKey() > boundary && line.hasPutThrough(entry.getValue()));
+    }
+
+    private static String getPrefix(BucketCursor cursor) {
+        return SyncRules.getBucketPrefix(cursor.getBucket().getName());
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.sentinelsync.gateway.sync;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.gateway.protocol.SyncLine;
@@ -251,24 +250,40 @@ class PartialCheckpointTest {
         assertThat(syncClient.client.getCheckpointId()).as("whole checkpoint").isPositive();
     }
 
-    /** At a partial checkpoint an SDK applies inserts but no removals, so a raw table's UNIQUE constraint fails at every reconnect. */
+    /** At a partial checkpoint an SDK applies inserts but no removals, so a raw table's UNIQUE constraint can fail there. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "A partial checkpoint is sent although its priority has a removal, which stops a client with a unique column.",
-            withExceptions = AssertionError.class)
-    void sendsNoPartialCheckpointThatReplacesRowByAnother() {
+    void sendsWholeCheckpointToClientThatHasFailedAtPartialOne() {
         connectClient();
-        int partialCheckpointCount = syncClient.partialCheckpointCount;
-
+        syncClient.failsAtPartialCheckpoint = true;
         simulation.source.writeDocument("jobs", "first", "ana", null);
         simulation.source.writeDocument("jobs", "second", "ana", "inspect");
         IntStream.range(0, NOTICE_COUNT)
                 .forEach(index -> simulation.source.writeDocument("notices", "id" + index, "ana", "text".repeat(50)));
         simulation.publishCheckpoint();
+        assertThat(syncClient.isConnected()).isFalse();
 
-        checkState(syncClient.client.getRows().containsKey("jobs/second"), "The checkpoint has not arrived.");
-        assertThat(syncClient.partialCheckpointCount).isEqualTo(partialCheckpointCount);
+        connectClient();
+        simulation.advanceTime(60_000);
+
+        assertThat(syncClient.client.getRows()).containsKey("jobs/second").doesNotContainKey("jobs/first");
+        syncClient.failsAtPartialCheckpoint = false;
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+        syncClient.disconnect();
+        startSlowDownload();
+        assertThat(syncClient.partialCheckpointCount)
+                .as("after the whole checkpoint")
+                .isGreaterThan(partialCheckpointCount);
+    }
+
+    @Test
+    void keepsPartialCheckpointsForClientThatReconnectsAfterOne() {
+        startSlowDownload();
+        int partialCheckpointCount = syncClient.partialCheckpointCount;
+
+        connectClient();
+
+        assertThat(syncClient.client.getCheckpointId()).isZero();
+        assertThat(syncClient.partialCheckpointCount).isGreaterThan(partialCheckpointCount);
     }
 
     /** The answer to the edit arrives after the next announcement, at which an SDK discards the checkpoint that it has not applied. */

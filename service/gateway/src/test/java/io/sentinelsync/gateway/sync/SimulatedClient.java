@@ -49,6 +49,9 @@ final class SimulatedClient {
     /** While this is set, the client downloads checkpoints but applies none, as an SDK does until it has the answer to its edit. */
     boolean hasUnconfirmedEdit;
 
+    /** While this is set, a partial checkpoint ends the connection, as a violated constraint of a raw table does. */
+    boolean failsAtPartialCheckpoint;
+
     int partialCheckpointCount;
 
     /** Counts the announcements of a higher checkpoint that directly follow a partial one and its data. */
@@ -193,6 +196,10 @@ final class SimulatedClient {
             }
             remainingLineCount--;
             SyncLine line = unreadLines.remove();
+            if (failsAtPartialCheckpoint && line instanceof SyncLine.PartialComplete) {
+                disconnect();
+                return;
+            }
             if (line instanceof CheckpointLine next
                     && partialCheckpointId != 0
                     && next.checkpointId() > partialCheckpointId) {

@@ -65,6 +65,11 @@ public record Plan(List<BucketSource> sources, List<Definition> definitions, Bso
                 || !requireNonNull(query.projection()).usesDocumentKeyAsId());
     }
 
+    /** Returns the pairs of queries that fill one table through different buckets. Even two values of {@code _id} can give one row ID. */
+    public Stream<List<BucketSource>> streamSourcesOfSameTable() {
+        return streamSourcePairs((query, other) -> true);
+    }
+
     /** Returns the pairs of queries that fill one table through different buckets, and that {@code isSelected} accepts. */
     private Stream<List<BucketSource>> streamSourcePairs(BiPredicate<RowQuery, RowQuery> isSelected) {
         return IntStream.range(0, sources.size())
