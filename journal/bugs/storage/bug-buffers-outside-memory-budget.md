@@ -10,5 +10,7 @@
   storage hangs delay every other rule set. If pages shrink with the free memory, each lookup needs more reads exactly when storage is slow, which sustains an overload.
 - **Fix of the lookups.** The first read asks for 4 KiB for each lookup, and each further one for four times as much, up to 1 MiB. So the bytes in transit are proportional to what subscribers and earlier
   pages have reserved, no read waits, and the number of reads does not depend on the load. A large lookup that is read alone costs up to four more reads.
+- **Open.** Every shard can exceed its window by one row at the same time. A bound needs a new message, with which a member asks the gateway for room before it sends a large row. That was not built.
+  `BucketSubscriptionTest.sendsNoLargeRowIntoWindowOfOneShardOfMany` is expected to fail.
 - **Tests.** `BucketSubscriptionTest.limitsUnconsumedBytesOfTwelveStreamsToFeedBudgetOfSmallHeap` and `FeedTest.deliversMoreThanTheWindowOfGateway`.
   `LookupBudgetTest.limitsPagesInTransitToBudget` was expected to fail before.

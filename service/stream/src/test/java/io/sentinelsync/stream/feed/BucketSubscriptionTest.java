@@ -21,6 +21,7 @@ import io.sentinelsync.stream.feed.FeedProtocol.Update;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketSubscriptionTest {
     private final List<String> messages = new ArrayList<>();
@@ -144,6 +145,25 @@ class BucketSubscriptionTest {
         }
 
         assertThat(sentBytes).isPositive().isLessThanOrEqualTo(maxBytesPerStream + row.length());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An open window admits an entry of any size; see journal/bugs/storage/bug-buffers-outside-memory-budget.md",
+            withExceptions = AssertionError.class)
+    void sendsNoLargeRowIntoWindowOfOneShardOfMany() {
+        long maxBytesPerShard = MemoryBudget.FEEDS.computeBytes(512L << 20) / 64;
+        long reportedBytes = FeedProtocol.computeReportedBytes(0, FeedProtocol.computeWindowBytes(maxBytesPerShard));
+        subscription.applyUpdate(
+                new Update(new ShardId(1), 1, 1, reportedBytes, List.of(), List.of(), List.of(), List.of()));
+        var put = new Operation("x", 1, Operation.Kind.PUT, 1, Bytes.EMPTY, Bytes.wrap(new byte[12 << 20]));
+
+        sendEntry(new FeedEntry(createHead(1, StreamState.STREAMING), List.of(put), List.of()));
+
+        assertThat(messages)
+                .as("messages beyond maxBytesPerShard=%d", maxBytesPerShard)
+                .doesNotContain("[1] []");
     }
 
     /** Each entry's index is also its operation's ID and its request's user key. */
