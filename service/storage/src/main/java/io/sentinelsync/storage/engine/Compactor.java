@@ -73,7 +73,7 @@ public final class Compactor {
                 boolean needsSpanSweep = CompactionPolicy.needsSpanSweep(head, bounds.snapshotSpan());
                 if (needsMaintenance || needsSpanSweep) {
                     BucketKeys keys = BucketKeys.fromKey(cursor.getKey());
-                    CompactionBounds bucketBounds = applyLeases(keys, head, bounds);
+                    CompactionBounds bucketBounds = computeBucketBounds(keys, head, bounds);
                     var job = new BucketJob(
                             keys,
                             bucketBounds,
@@ -96,9 +96,14 @@ public final class Compactor {
         return nextKey != null;
     }
 
-    private CompactionBounds applyLeases(BucketKeys keys, BucketHead head, CompactionBounds bounds) {
+    /** Lowers the horizon to what the bucket's leases need, and to a point at which the bucket can be read. */
+    private CompactionBounds computeBucketBounds(BucketKeys keys, BucketHead head, CompactionBounds bounds) {
         long horizonOpId = leases.limitHorizon(keys.getBucket(), head, bounds.horizonOpId());
         hasLeasedBucket |= horizonOpId < bounds.horizonOpId();
+        // On a lagging source, a snapshot can end with a checkpoint within its span. A later horizon passes the span.
+        if (head.sweptSpan.isDividedBy(Math.max(horizonOpId, head.compactedOpId))) {
+            horizonOpId = Math.min(horizonOpId, head.sweptOpId);
+        }
         return new CompactionBounds(horizonOpId, bounds.floorOpId(), bounds.snapshotSpan());
     }
 

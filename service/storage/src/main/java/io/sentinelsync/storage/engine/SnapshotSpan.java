@@ -4,8 +4,8 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 
 /**
- * Operations that were logged during an incomplete snapshot. No checkpoint lies between them, so none can show a PUT of the span that
- * another of its operations supersedes.
+ * Operations that were logged during an incomplete snapshot. A sweep deletes each PUT of the span that another of its operations
+ * supersedes. A checkpoint rarely lies between them, and the bucket can be neither read nor swept at one that does.
  *
  * @param afterOpId the last checkpoint before the snapshot, or 0
  */

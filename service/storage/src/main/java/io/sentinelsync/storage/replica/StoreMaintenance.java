@@ -44,7 +44,7 @@ final class StoreMaintenance {
     private final CheckpointTimeline horizonTimeline;
     private final CheckpointTimeline resumeTimeline;
 
-    /** Has operation IDs instead of checkpoints. A checkpoint can be published below the last operation, but only by a recent one. */
+    /** Has operation IDs instead of checkpoints. A checkpoint can be published below the last operation, but only by the source's lag. */
     private final CheckpointTimeline operationTimeline;
 
     private final BackgroundTask flushTask;

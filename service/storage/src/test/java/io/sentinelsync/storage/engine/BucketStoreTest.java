@@ -435,6 +435,32 @@ class BucketStoreTest {
         }
     }
 
+    /** On a lagging source, the checkpoint that ends a snapshot is far below the last operation. A small bucket is swept in one transaction. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5000})
+    void sweepsNothingThroughCheckpointWithinSweptSpan(int rowCount) {
+        long previousId = publishRows(rowCount);
+        long dividingId = 0;
+        for (int version = 0; version < 4; version++) {
+            dividingId = model.getHead().lastOpId();
+            IntStream.range(0, rowCount).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
+            store.applyEntry(model.commitEntry(false));
+        }
+        var span = new SnapshotSpan(previousId, model.getHead().lastOpId());
+        new Compactor(store).compactBuckets(new CompactionBounds(previousId, 0, span), Integer.MAX_VALUE);
+
+        compactStore(dividingId, dividingId);
+
+        assertThat(BucketHead.readFrom(store.getDatabase(), new BucketKeys(BUCKET)).compactedOpId)
+                .isLessThanOrEqualTo(previousId);
+        compactStore(publishCheckpoint(), 0);
+        assertThat(syncClient(new ModelClient(BUCKET)))
+                .filteredOn(Operation.Kind.PUT::equals)
+                .hasSize(rowCount);
+        assertThat(BucketHead.readFrom(store.getDatabase(), new BucketKeys(BUCKET)).sweptSpan)
+                .isEqualTo(SnapshotSpan.NONE);
+    }
+
     @Test
     void readsStoredHeadWithSweptSpan() {
         byte[] stored = HexFormat.of().parseHex("00090000000107000009043202140203090432");
