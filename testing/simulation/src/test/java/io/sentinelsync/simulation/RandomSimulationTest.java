@@ -8,7 +8,6 @@ import io.sentinelsync.stream.StreamHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -147,20 +146,9 @@ class RandomSimulationTest {
     }
 
     private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
-        // A spool loads its files in the common pool, which would deadlock if all its threads were waiting for their
-        // seeds' coroutines.
-        var pool = new ForkJoinPool(ForkJoinPool.getCommonPoolParallelism() + 1);
-        List<Failure> failures;
-        try {
-            failures = pool.submit(() -> LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
-                            .parallel()
-                            .mapToObj(seed -> runSeed(seed, Defect.NONE, hasSpools, variant))
-                            .flatMap(Optional::stream)
-                            .toList())
-                    .join();
-        } finally {
-            pool.shutdown();
-        }
+        List<Failure> failures = ParallelSeeds.collectFailures(
+                LongStream.range(FIRST_SEED, FIRST_SEED + seedCount),
+                seed -> runSeed(seed, Defect.NONE, hasSpools, variant));
 
         if (!failures.isEmpty()) {
             List<Long> seeds = failures.stream().map(Failure::seed).limit(20).toList();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,15 +30,11 @@ class ReadTimeImageTest {
         "true, 500, true"
     })
     void answersNothingEarly(boolean hasSpools, long maxRequestIntervalMillis, boolean lagsByOneBump) {
-        List<String> failures = LongStream.rangeClosed(1, SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> "seed=%d: %s"
-                        .formatted(
-                                seed,
-                                catchThrowable(
-                                        () -> runSeed(seed, hasSpools, maxRequestIntervalMillis, lagsByOneBump))))
-                .filter(result -> !result.endsWith(": null"))
-                .toList();
+        List<String> failures = ParallelSeeds.collectFailures(
+                LongStream.rangeClosed(1, SEED_COUNT),
+                seed -> Optional.ofNullable(
+                                catchThrowable(() -> runSeed(seed, hasSpools, maxRequestIntervalMillis, lagsByOneBump)))
+                        .map(failure -> "seed=%d: %s".formatted(seed, failure)));
 
         assertThat(failures).as("%d failures", failures.size()).isEmpty();
     }

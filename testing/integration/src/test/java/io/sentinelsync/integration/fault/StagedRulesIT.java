@@ -30,7 +30,7 @@ import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Changes of the rules whose collections are too large for a change in place. A rate limit makes each scan take seconds. {@code -Dstaging.shardCount} sets the number of stream shards. */
+/** Changes of the rules whose collections are too large for a change in place. A rate limit makes each scan take seconds. */
 class StagedRulesIT extends FaultClusterFixture {
     private static final int DOCUMENT_COUNT = 4000;
     private static final int USER_COUNT = 100;
@@ -49,6 +49,10 @@ class StagedRulesIT extends FaultClusterFixture {
 
     StagedRulesIT() {
         super(3);
+    }
+
+    int getShardCount() {
+        return 2;
     }
 
     @Override
@@ -70,7 +74,7 @@ class StagedRulesIT extends FaultClusterFixture {
         }
         database.getCollection("parts")
                 .insertOne(new Document("_id", "part").append("crew", "crew-0").append("name", "seal"));
-        cluster.deployAndWait(formatRules(NOTES), Map.of("shardCount", Integer.getInteger("staging.shardCount", 2)));
+        cluster.deployAndWait(formatRules(NOTES), Map.of("shardCount", getShardCount()));
     }
 
     @AfterEach
