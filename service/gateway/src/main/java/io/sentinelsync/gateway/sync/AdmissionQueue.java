@@ -323,7 +323,9 @@ final class AdmissionQueue {
                     }
                     if (failure != null) {
                         handleFailure(entry, route, ServiceException.from(failure));
-                    } else if (entries.remove(entry.session, entry)) {
+                    } else {
+                        entries.remove(entry.session, entry);
+                        // The read has succeeded, even if its session has expired or closed meanwhile.
                         outages.remove(route);
                     }
                 },

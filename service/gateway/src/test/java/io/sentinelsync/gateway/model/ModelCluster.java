@@ -78,6 +78,10 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     private final List<Runnable> headReadActions = new ArrayList<>();
     private volatile MetadataView metadata = MetadataView.EMPTY;
     public volatile boolean areMetadataReadsHung;
+
+    /** The reads that began while {@link #areMetadataReadsHung} was set. */
+    public final List<CompletableFuture<MetadataView>> hungMetadataReads = new CopyOnWriteArrayList<>();
+
     public volatile Predicate<String> hasUnavailablePages = bucket -> false;
 
     /** The later ranges of a call get empty pages, as if the earlier ones had used up its bytes. */
@@ -431,7 +435,9 @@ public final class ModelCluster implements Feeds, BucketReader, SentinelClient, 
     @Override
     public CompletableFuture<MetadataView> readLatest() {
         if (areMetadataReadsHung) {
-            return new CompletableFuture<>();
+            var read = new CompletableFuture<MetadataView>();
+            hungMetadataReads.add(read);
+            return read;
         }
         return callRemotely(() -> {
             checkAvailable(route != MetadataRoute.UNKNOWN);

@@ -137,6 +137,25 @@ class AdmissionQueueTest {
         assertThat(clients).allMatch(client -> client.client.getCheckpointId() == expectedId);
     }
 
+    /** In a full queue the oldest session, which is the probe, always expires during its read. */
+    @Test
+    void endsOutageAtSuccessfulReadOfProbeThatHasExpired() {
+        simulation.cluster.removeQuorum(simulation.firstStream);
+        SimulatedClient probe = connectClients("first", 1, 0).get(0);
+        simulation.advanceTime(17_000);
+        connectClients("later", MIN_SLOT_COUNT, 0);
+        simulation.cluster.areMetadataReadsHung = true;
+        simulation.advanceTime(8_000);
+        assertThat(probe.isConnected()).isFalse();
+        assertThat(simulation.cluster.hungMetadataReads).hasSize(1);
+
+        simulation.cluster.restoreQuorum(simulation.firstStream);
+        simulation.cluster.hungMetadataReads.remove(0).complete(simulation.cluster.getView());
+        simulation.advanceTime(2_000);
+
+        assertThat(simulation.cluster.hungMetadataReads).hasSizeGreaterThan(1);
+    }
+
     @Test
     void refusesWaitingClientsAtDifferentTimesBeforeTheirTimeout() {
         simulation.cluster.removeQuorum(simulation.firstStream);
