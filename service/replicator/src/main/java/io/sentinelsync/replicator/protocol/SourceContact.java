@@ -54,7 +54,7 @@ final class SourceContact {
                 ? failure
                 : Reason.of(ReplicatorError.BARRIER_TIMEOUT, """
                         No sentinel event has come through the change stream for waitSeconds=%d, so clients stay at the \
-                        last checkpoint. Remedy: check that the source accepts writes and delivers change events. \
+                        last checkpoint. Remedy: run `doctor`, and check that the source accepts writes and delivers change events. \
                         A source that is skipping a backlog of writes to other collections needs no action. If the source was \
                         rebuilt, run `cluster take-over`, which discards its old tokens and re-snapshots.\
                         """.formatted(

@@ -23,6 +23,17 @@ final class SourceChecker {
     static final StreamId CHECK_STREAM = new StreamId(0);
     private static final int SAMPLE_DOCUMENT_COUNT = 100;
 
+    /** A healthy commit takes a few majority writes. */
+    private static final int STUCK_COMMIT_SECONDS = 10;
+
+    private static final BsonDocument STUCK_COMMITS_COMMAND =
+            BsonDocument.parse("""
+            {aggregate: 1, cursor: {}, pipeline: [
+              {$currentOp: {allUsers: true, idleSessions: true}},
+              {$match: {'transaction.timePreparedMicros': {$gt: %d}}},
+              {$group: {_id: '$shard'}}, {$sort: {_id: 1}}]}
+            """.formatted(STUCK_COMMIT_SECONDS * 1_000_000));
+
     private final Source source;
     private final SourceClients clients;
     private final ShardRounds rounds;
@@ -53,6 +64,7 @@ final class SourceChecker {
                 }
                 if (isSharded) {
                     checkShardReadPreference();
+                    runCheck("transactions", this::checkPreparedTransactions);
                 }
                 checkPermissions(entries, filter);
                 var retention = new RetentionChecker(
@@ -113,6 +125,23 @@ final class SourceChecker {
             }
         }
         return findings.size() == findingCount;
+    }
+
+    private void checkPreparedTransactions() {
+        List<String> shardNames =
+                CommandCursor.readAll(session, PinnedSession.ADMIN_DATABASE, STUCK_COMMITS_COMMAND).stream()
+                        .map(shard ->
+                                RawBson.wrapDocument(shard).getString("_id").getValue())
+                        .toList();
+        if (!shardNames.isEmpty()) {
+            findings.add(
+                    new Finding(
+                            "transactions",
+                            Severity.ERROR,
+                            "The source shards %s have had a prepared transaction for over %d s. Every checkpoint waits for one that another shard has committed."
+                                    .formatted(shardNames, STUCK_COMMIT_SECONDS),
+                            "its coordinator may be waiting for a former primary that does not answer. Stop or restart that host."));
+        }
     }
 
     /** Selects a server as a reader does. */

@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -539,6 +540,45 @@ class ShardedSourceIT {
                 assertThat(fetchThroughNewBump(resumed))
                         .startsWith(events.subList(index + 1, events.size()).toArray(ChangeEvent[]::new));
             }
+        }
+    }
+
+    @Test
+    void namesShardThatDoesNotCommitPreparedTransaction() {
+        runWhileUnselectedCommitIsPaused(cursor -> pollInSameThread()
+                .untilAsserted(() -> assertThat(findErrors(source))
+                        .anyMatch(error -> error.message().contains("[shard1] have had a prepared transaction"))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Nothing shows the collections of a prepared transaction; see journal/bugs/source/bug-prepared-transaction-holds-checkpoints.md",
+            withExceptions = AssertionError.class)
+    void deliversBumpsWhileTransactionOfUnselectedCollectionsIsPrepared() {
+        List<ChangeEvent> events = new ArrayList<>();
+        runWhileUnselectedCommitIsPaused(cursor -> {
+            // Only the events of the first bumps can precede the transaction's first part.
+            for (int count = 0; count < 20; count++) {
+                bumpSentinel();
+                events.addAll(cursor.fetchBatch());
+            }
+        });
+
+        assertThat(describeOrder(events)).matches("S{5,}");
+    }
+
+    private void runWhileUnselectedCommitIsPaused(Consumer<ChangeCursor> action) {
+        MongoCollection<BsonDocument> audits = cluster.createShardedCollection(database, "audits", "region");
+        List<BsonDocument> documents = List.of(parseOrder("{_id: 1, region: 0}"), parseOrder("{_id: 2, region: 1}"));
+        try (ChangeCursor cursor = openCursorAtSentinel();
+                ClientSession session = cluster.getApplication().startSession()) {
+            fetchWhileCommitIsPaused(
+                    audits,
+                    1,
+                    cursor,
+                    () -> session.withTransaction(() -> audits.insertMany(session, documents)),
+                    () -> action.accept(cursor));
         }
     }
 
