@@ -35,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,7 +126,7 @@ public final class MigrationController implements AutoCloseable {
                         streams -> new MigrationPlanner(
                                 () -> StreamId.generate(random),
                                 new DeploymentCheck(this::startComparison)::pollHoldReasons))
-                .planStep(state, stream -> observeStream(stream, state.candidate() != null), elapsedSeconds);
+                .planStep(state, stream -> observeStream(stream, state.candidate()), elapsedSeconds);
         if (next.equals(state) && state.isChangingInPlace()) {
             int publishedRevision = readPublishedRevision(state.active());
             next = state.updateHistory(history -> history.withPublished(publishedRevision));
@@ -230,7 +231,7 @@ public final class MigrationController implements AutoCloseable {
                         "Retired version=%d of ruleSet=%s.".formatted(stream.version(), stream.ruleSet())));
     }
 
-    private StreamHealth observeStream(StreamRecord stream, boolean isMigrating) {
+    private StreamHealth observeStream(StreamRecord stream, RuleSetState.@Nullable Candidate candidate) {
         MetadataView metadata = cluster.metadata().getView();
         StreamLoss loss = StreamLoss.readFrom(metadata, stream.id());
         boolean isLost = loss != StreamLoss.NONE;
@@ -243,7 +244,7 @@ public final class MigrationController implements AutoCloseable {
                     // A stream without a log cannot be sealed, but it publishes nothing more either.
                     loss == StreamLoss.LOG ? fenceLostStream(stream) : readFinalCheckpointId(stream));
         }
-        if (!isMigrating || isLost) {
+        if (candidate == null || isLost) {
             return new StreamHealth(false, false, false, isLost, OptionalLong.empty());
         }
         var replicator = new ReplicatorClient(cluster);
@@ -253,7 +254,7 @@ public final class MigrationController implements AutoCloseable {
                 isCurrent(status),
                 stream.listShards().stream()
                         .anyMatch(shardId -> isBlocked(replicator, shardId, statuses.getStatus(shardId))),
-                statuses.isWaitingForReload(),
+                candidate.mayExposeReload(statuses),
                 false,
                 OptionalLong.empty());
     }

@@ -17,6 +17,7 @@ import io.sentinelsync.control.ServerError;
 import io.sentinelsync.control.migration.Migration.Deployment;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ShardStatuses;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +44,14 @@ public record RuleSetState(
         public boolean isRolledBack() {
             return migration.targetPermille() == 0
                     && (highestPermille > 0 || migration.rolledBack() || migration.retiresUnused());
+        }
+
+        /**
+         * Returns whether this stream may have a partly loaded collection that the stream with {@code activeStatuses} withholds. A paused stream has not read
+         * the drop. Once users have moved, {@code stream pause} stops this stream too.
+         */
+        public boolean mayExposeReload(ShardStatuses activeStatuses) {
+            return activeStatuses.isWaitingForReload() || (highestPermille == 0 && activeStatuses.isPaused());
         }
 
         /** Returns whether this version is being deleted without having had a user. */

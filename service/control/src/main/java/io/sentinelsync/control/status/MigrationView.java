@@ -109,7 +109,7 @@ public record MigrationView(
         }
         if (distance > 0 && isActiveWaitingForReload) {
             return """
-            At %s of users; migrates to %s once the old stream's wait for a reload has ended. \
+            At %s of users; migrates to %s once the old stream's pause or wait for a reload has ended. \
             Remedy, if no load is running: end any stall or pause of that stream, and run `stream end-reload-wait` for it\
             """.formatted(share, target);
         }

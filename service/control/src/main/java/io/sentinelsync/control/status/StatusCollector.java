@@ -269,8 +269,7 @@ public final class StatusCollector {
                                 ruleSet,
                                 candidate,
                                 status.state(),
-                                requireNonNull(statusesByStream.get(ruleSet.active()))
-                                        .isWaitingForReload()),
+                                candidate.mayExposeReload(requireNonNull(statusesByStream.get(ruleSet.active())))),
                 status.leader() == null ? null : status.lagMillis(),
                 status.leader() == null ? null : status.tokenAgeMillis(),
                 shards,

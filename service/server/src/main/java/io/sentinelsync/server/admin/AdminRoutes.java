@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /** The routes of the admin port. docs/reference/admin-api.md is generated from the comment before each route. */
 public final class AdminRoutes {
@@ -209,10 +210,12 @@ public final class AdminRoutes {
                             ? "Ended the wait. It scans the dropped collections now."
                             : "Nothing changed, because it was not waiting for a reload.");
         });
-        // POST /admin/streams/:stream/pause (`stream pause`): Stops the stream. The spools keep its events meanwhile.
+        // POST /admin/streams/:stream/pause (`stream pause`): Stops the stream, or all streams of a named rule set. The
+        // spools keep its events meanwhile.
         // Returns `{message}`.
         router.addRoute("POST /admin/streams/:stream/pause", request -> setPaused(metadata, replicator, request, true));
-        // POST /admin/streams/:stream/resume (`stream resume`): Lets a paused stream continue. Returns `{message}`.
+        // POST /admin/streams/:stream/resume (`stream resume`): Lets a paused stream, or those of a named rule set,
+        // continue. Returns `{message}`.
         router.addRoute(
                 "POST /admin/streams/:stream/resume", request -> setPaused(metadata, replicator, request, false));
         // POST /admin/streams/:stream/expire-history: Drops the resume data. A client that is behind downloads its
@@ -225,7 +228,21 @@ public final class AdminRoutes {
 
     private static Outcome setPaused(
             Metadata metadata, ReplicatorClient replicator, AdminRequest request, boolean shouldPause) {
-        StreamRecord stream = getStream(metadata, request);
+        StreamRecord named = getStream(metadata, request);
+        List<StreamRecord> streams = named.id().toString().equals(request.getParameter("stream"))
+                ? List.of(named)
+                : metadata.readLatest().join().list(StreamRecord.TABLE).stream()
+                        .filter(stream -> stream.ruleSet().equals(named.ruleSet())
+                                && (stream.equals(named) || !stream.sealRequested()))
+                        .toList();
+        return new Outcome(streams.stream()
+                .map(stream -> setStreamPaused(metadata, replicator, stream, shouldPause)
+                        .message())
+                .collect(Collectors.joining("\n")));
+    }
+
+    private static Outcome setStreamPaused(
+            Metadata metadata, ReplicatorClient replicator, StreamRecord stream, boolean shouldPause) {
         var wasPaused = new AtomicBoolean();
         metadata.update((metadataView, changes) -> {
                     wasPaused.set(PausedStreams.isPaused(metadataView, stream.id()));

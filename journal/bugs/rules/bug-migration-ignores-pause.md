@@ -1,0 +1,9 @@
+# A migration published a reload that `stream pause` was withholding
+
+- **Found by** an independent model tester.
+- **Symptom.** With the rule set paused for a reload, a deployment migrated its users to a new stream with 650 of 1,000 rows. In a migration's rollback window, the pause stopped only the stream without users.
+- **Cause.** A migration waited only for a stream that had read the drop, and a rule set's name denoted only its active stream.
+- **Fix.** A migration makes no first move while the active stream is paused. `stream pause` and `stream resume` with a rule set's name act on both streams, so they also stop a migration that has moved users.
+- **Rejected.** Waiting before every move. An operator who pauses one stream by its ID can then no longer move its users to the other.
+- **Test.** `PausedMigrationIT`.
+- **Cost.** A migration that revokes access waits for the resume, as a change in place does.
