@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.InetAddresses;
+import io.sentinelsync.core.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -28,6 +28,7 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -38,6 +39,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /** Issues nodes' certificates. The authority, ca.crt and ca.key, is created on first use. */
 public final class CertificateAuthority {
@@ -57,6 +59,23 @@ public final class CertificateAuthority {
                 "%s.key exists in %s. Add --renew to replace it.",
                 name,
                 directory);
+        return writeFiles(name, hosts, validity);
+    }
+
+    /** Replaces NAME.crt and NAME.key, which a failure leaves as they were. Never creates an authority. */
+    public void renewCertificate(String name, List<String> hosts, Duration validity) throws IOException {
+        checkName(name);
+        for (String fileName : List.of("ca.crt", "ca.key")) {
+            checkArgument(
+                    Files.exists(directory.resolve(fileName)),
+                    "--renew needs the authority, but %s has no %s. Nothing has changed.",
+                    directory,
+                    fileName);
+        }
+        writeFiles(name, hosts, validity);
+    }
+
+    private Map<String, Path> writeFiles(String name, List<String> hosts, Duration validity) throws IOException {
         try {
             signNewKey(name, hosts, validity);
         } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -69,13 +88,6 @@ public final class CertificateAuthority {
                 directory.resolve(name + ".key"),
                 "authority",
                 directory.resolve("ca.crt"));
-    }
-
-    /** Deletes NAME.crt and NAME.key, so that they can be issued again. */
-    public void deleteCertificate(String name) throws IOException {
-        checkName(name);
-        Files.deleteIfExists(directory.resolve(name + ".crt"));
-        Files.deleteIfExists(directory.resolve(name + ".key"));
     }
 
     private static void checkName(String name) {
@@ -95,20 +107,31 @@ public final class CertificateAuthority {
                 .map(host -> new GeneralName(
                         InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
-        writeCertificate(
-                name,
-                keys,
-                authorityKey,
+        X509CertificateHolder certificate = signCertificate(
                 createBuilder(authority.getSubject(), new X500Name("CN=" + name), keys, validity)
                         .addExtension(
                                 Extension.authorityKeyIdentifier,
                                 false,
                                 new JcaX509ExtensionUtils()
                                         .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
-                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames)));
+                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternativeNames)),
+                authorityKey);
+        try {
+            checkArgument(
+                    certificate.isSignatureValid(new JcaContentVerifierProviderBuilder().build(authority)),
+                    "ca.key in %s is not the key of the first certificate in ca.crt. Nothing has changed.",
+                    directory);
+        } catch (CertException e) {
+            throw new GeneralSecurityException(e);
+        }
+        writeCertificate(name, keys, certificate);
     }
 
     private void createAuthority() throws IOException, GeneralSecurityException, OperatorCreationException {
+        checkArgument(
+                !Files.exists(directory.resolve("ca.key")),
+                "%s has ca.key, but no ca.crt. Nothing has changed.",
+                directory);
         Files.createDirectories(directory);
         KeyPair keys = generateKeys();
         // TLS libraries look up an issuer by its subject, so the authorities of one bundle need different subjects.
@@ -116,10 +139,11 @@ public final class CertificateAuthority {
         writeCertificate(
                 "ca",
                 keys,
-                keys.getPrivate(),
-                createBuilder(subject, subject, keys, AUTHORITY_VALIDITY)
-                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+                signCertificate(
+                        createBuilder(subject, subject, keys, AUTHORITY_VALIDITY)
+                                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+                        keys.getPrivate()));
     }
 
     private Object readPem(String fileName) throws IOException {
@@ -128,22 +152,32 @@ public final class CertificateAuthority {
         }
     }
 
-    private void writeCertificate(
-            String baseName, KeyPair keys, PrivateKey signingKey, X509v3CertificateBuilder certificate)
-            throws IOException, OperatorCreationException {
-        Path keyFile = Files.createFile(
-                directory.resolve(baseName + ".key"),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null));
-        writePem(
-                directory.resolve(baseName + ".crt"),
-                certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+    /** Moves the two files into place only once both are complete. */
+    private void writeCertificate(String baseName, KeyPair keys, X509CertificateHolder certificate) throws IOException {
+        // Only its owner can read a temporary file.
+        Path keyFile = Files.createTempFile(directory, baseName + ".key", ".tmp");
+        Path certificateFile = directory.resolve(baseName + ".crt.tmp");
+        try {
+            writePem(keyFile, new JcaPKCS8Generator(keys.getPrivate(), null));
+            writePem(certificateFile, certificate);
+            DurableFiles.movePath(certificateFile, directory.resolve(baseName + ".crt"));
+            DurableFiles.movePath(keyFile, directory.resolve(baseName + ".key"));
+        } finally {
+            Files.deleteIfExists(keyFile);
+            Files.deleteIfExists(certificateFile);
+        }
+    }
+
+    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey signingKey)
+            throws OperatorCreationException {
+        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey));
     }
 
     private static void writePem(Path file, Object content) throws IOException {
         try (var writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
             writer.writeObject(content);
         }
+        DurableFiles.syncPath(file);
     }
 
     private static X509v3CertificateBuilder createBuilder(

@@ -43,16 +43,19 @@ public final class CertificatesCommand implements Callable<Integer> {
             description = "The lifetime of the node's certificate.")
     private Duration validity;
 
-    @Option(names = "--renew", description = "Replaces an existing certificate and key of this name.")
+    @Option(
+            names = "--renew",
+            description = "Replaces an existing certificate and key of this name. Needs ca.crt and ca.key.")
     private boolean replacesExisting;
 
     @Override
     public Integer call() throws IOException {
         var authority = new CertificateAuthority(outputDirectory);
         if (replacesExisting) {
-            authority.deleteCertificate(name);
+            authority.renewCertificate(name, hosts, validity);
+        } else {
+            authority.issueCertificate(name, hosts, validity);
         }
-        authority.issueCertificate(name, hosts, validity);
         System.out.printf(
                 "Copy ca.crt, %s.crt and %s.key from %s to the node. Keep ca.key off the nodes.%n",
                 name, name, outputDirectory);

@@ -3,14 +3,17 @@ package io.sentinelsync.cli;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.admin.CertificateAuthority;
 import io.sentinelsync.server.config.ConfigValues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class CertificatesCommandTest {
@@ -18,9 +21,6 @@ class CertificatesCommandTest {
     private Path directory;
 
     @Test
-    @ExpectedToFail(
-            value = "A renewal deletes the certificate and its key before it issues new ones.",
-            withExceptions = AssertionError.class)
     void keepsCertificateAndKeyIfRenewalFails() throws IOException {
         checkState(issueCertificate(false) == 0, "The first certificate was not issued.");
         Files.delete(directory.resolve("ca.key"));
@@ -32,11 +32,33 @@ class CertificatesCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A renewal creates a new authority in a directory that has none.",
-            withExceptions = AssertionError.class)
     void refusesRenewalWithoutAuthority() {
         assertThat(issueCertificate(true)).as("exit status").isNotZero();
+    }
+
+    @Test
+    void keepsCertificateIfKeyIsOfAnotherAuthority(@TempDir Path otherDirectory) throws IOException {
+        checkState(issueCertificate(false) == 0, "The first certificate was not issued.");
+        String certificate = Files.readString(directory.resolve("sync-0.crt"));
+        new CertificateAuthority(otherDirectory).issueCertificate("sync-0", List.of("localhost"), Duration.ofDays(1));
+        Files.copy(otherDirectory.resolve("ca.key"), directory.resolve("ca.key"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(issueCertificate(true)).as("exit status").isNotZero();
+
+        assertThat(directory.resolve("sync-0.crt")).hasContent(certificate);
+    }
+
+    @Test
+    void replacesCertificateAndKeepsKeyPrivate() throws IOException {
+        checkState(issueCertificate(false) == 0, "The first certificate was not issued.");
+        String certificate = Files.readString(directory.resolve("sync-0.crt"));
+
+        assertThat(issueCertificate(true)).as("exit status").isZero();
+
+        assertThat(directory.resolve("sync-0.crt")).content().isNotEqualTo(certificate);
+        assertThat(Files.getPosixFilePermissions(directory.resolve("sync-0.key")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
     }
 
     private int issueCertificate(boolean isRenewal) {
