@@ -67,7 +67,7 @@ final class NodeChecker {
                                         Urls.getHost(url),
                                         KeyChecks.fetchKeyCount(
                                                 url, gateway.tokens().allowsPlainTextJwks())),
-                        "Correct gateway.jwks_urls, or let this machine reach the host and trust its certificate.");
+                        "Correct gateway.jwks_urls, or let this machine reach the host. For a private authority, add -Djavax.net.ssl.trustStore=FILE to JAVA_OPTS.");
             }
         }
         config.createProfile().certificates().forEach(this::checkExpiry);

@@ -143,7 +143,7 @@ final class NodeConditions {
             addCondition(
                     WARNING,
                     Code.DISK_NEARLY_FULL,
-                    "has a data disk that is %.0f%% full, with %d MB free. Below %d MB it stops storing changes."
+                    "has a data disk that is %.0f%% full, with %d MB free. Below %d MB it leads no stream, and below half of that it stops storing changes."
                             .formatted(
                                     100 - 100.0 * report.freeDiskBytes() / report.totalDiskBytes(),
                                     report.freeDiskBytes() / 1_000_000,
