@@ -54,7 +54,7 @@ final class LogDirectory {
     }
 
     private static final String TERM_KEY = "term";
-    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
+    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
 
     private final Path root;
     private final RaftGroupId ratisGroupId;
@@ -192,6 +192,16 @@ final class LogDirectory {
         return segments;
     }
 
+    /** Returns the last index of a file from {@link #listSegments}, or Long.MAX_VALUE if it is the open segment. */
+    static long parseEndIndex(Path segment) {
+        Matcher name = SEGMENT_NAME.matcher(segment.getFileName().toString());
+        return name.matches() && name.group(2) != null ? Long.parseLong(name.group(2)) : Long.MAX_VALUE;
+    }
+
+    Path getOpenSegmentFile(long startIndex) {
+        return getSegmentDirectory().resolve("log_inprogress_" + startIndex);
+    }
+
     /** Atomically discards the log, term, configuration and manifest. */
     void discardLog() throws IOException {
         manifest = Manifest.EMPTY;
@@ -216,7 +226,7 @@ final class LogDirectory {
         return getStorageDirectory().resolve(ratisGroupId.getUuid().toString());
     }
 
-    private Path getSegmentDirectory() {
+    Path getSegmentDirectory() {
         return getGroupDirectory().resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
     }
 

@@ -182,7 +182,7 @@ final class LogInspector {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.truncate(parser.getValidByteCount()).force(true);
         }
-        Files.move(file, file.resolveSibling("log_inprogress_" + startIndex), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(file, directory.getOpenSegmentFile(startIndex), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private void recordEntry(LogEntryProto entry) throws IOException {

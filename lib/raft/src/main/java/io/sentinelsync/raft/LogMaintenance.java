@@ -1,6 +1,7 @@
 package io.sentinelsync.raft;
 
 import com.google.common.io.Closer;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
 import java.io.IOException;
@@ -30,8 +31,20 @@ final class LogMaintenance {
     private final LeaderWatchdog watchdog = new LeaderWatchdog();
     private volatile long logBytes;
 
+    @GuardedBy("this")
+    private long purgesResumeNanos = System.nanoTime();
+
     long getLogBytes() {
         return logBytes;
+    }
+
+    synchronized void suspendPurges(Duration duration) {
+        purgesResumeNanos = System.nanoTime() + duration.toNanos();
+    }
+
+    synchronized IndexRange writeBackup(RatisMember member, Path hostDirectory, Path stateDirectory)
+            throws IOException {
+        return LogBackup.writeBackup(member, hostDirectory, stateDirectory);
     }
 
     /** Does not block. Called from the host's timer thread only. */
@@ -168,8 +181,11 @@ final class LogMaintenance {
      * freeing a file's pages and blocks takes milliseconds. The kernel frees them at the last close, so this thread keeps
      * each file open until Ratis has unlinked it.
      */
-    private static void deleteSegments(RatisMember member, NavigableMap<Long, Path> segments, long maxIndex)
+    private synchronized void deleteSegments(RatisMember member, NavigableMap<Long, Path> segments, long maxIndex)
             throws IOException {
+        if (System.nanoTime() - purgesResumeNanos < 0) {
+            return;
+        }
         // The last segment that starts at or below maxIndex + 1 has entries after maxIndex, or is still open.
         List<Long> firstIndexes =
                 List.copyOf(segments.headMap(maxIndex + 1, true).keySet());

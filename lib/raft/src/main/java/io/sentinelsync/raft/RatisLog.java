@@ -8,6 +8,8 @@ import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -180,6 +182,16 @@ final class RatisLog implements ReplicatedLog {
     @Override
     public boolean isLost() {
         return supervisor.isLost();
+    }
+
+    @Override
+    public void suspendPurges(Duration duration) {
+        maintenance.suspendPurges(duration);
+    }
+
+    @Override
+    public IndexRange writeBackup(Path hostDirectory, Path stateDirectory) throws IOException {
+        return maintenance.writeBackup(getRunningMember(), hostDirectory, stateDirectory);
     }
 
     @Override

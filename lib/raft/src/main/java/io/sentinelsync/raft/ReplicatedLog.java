@@ -3,6 +3,9 @@ package io.sentinelsync.raft;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +118,17 @@ public interface ReplicatedLog extends AutoCloseable {
      * most was old or empty. Completes with false if that is unknown, as while a member is down. Leader only. Never fails.
      */
     CompletableFuture<Boolean> proveLogComplete();
+
+    /** Deletes no entry for {@code duration}, which replaces that of an earlier call. Waits for a purge that is in progress. */
+    void suspendPurges(Duration duration);
+
+    /**
+     * Writes this member's applied entries and its state while it runs, and returns the range of those entries. Blocks.
+     *
+     * @param hostDirectory becomes the directory of a {@link RaftHost}. It must be on the log's file system, for hard links
+     * @param stateDirectory receives the files of {@link LogStateMachine#writeRaftSnapshot}
+     */
+    IndexRange writeBackup(Path hostDirectory, Path stateDirectory) throws IOException;
 
     /** Stops this member and keeps its files. Blocks; the state machine gets no call afterwards. */
     @Override

@@ -133,16 +133,26 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     /** Works before the leader is ready, because its first entry cannot commit while a majority needs a snapshot. */
     synchronized Snapshot writeRaftSnapshot(Path directory) throws IOException {
-        if (detached || !configuration.hasConfigurationEntry()) {
-            throw new IOException("The log is closed or has applied no configuration");
-        }
+        checkHasState();
         try {
-            stateMachine.writeRaftSnapshot(directory);
+            return writeState(directory);
         } catch (IOException | RuntimeException e) {
             group.reportFatalError(e);
             throw e;
         }
+    }
+
+    /** Like {@link #writeRaftSnapshot}, but a failure does not stop the node. */
+    synchronized Snapshot writeState(Path directory) throws IOException {
+        checkHasState();
+        stateMachine.writeRaftSnapshot(directory);
         return new Snapshot(lastCompleteEntry, configuration);
+    }
+
+    private synchronized void checkHasState() throws IOException {
+        if (detached || !configuration.hasConfigurationEntry()) {
+            throw new IOException("The log is closed or has applied no configuration");
+        }
     }
 
     /** Ends all calls to the state machine and returns the index of the last entry in its state. */

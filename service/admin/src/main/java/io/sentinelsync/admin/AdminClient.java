@@ -16,6 +16,7 @@ import io.sentinelsync.admin.AdminMessages.RestoreResult;
 import io.sentinelsync.admin.AdminMessages.SourceMove;
 import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cluster.ClusterEvent;
+import io.sentinelsync.control.backup.ClusterBackup;
 import io.sentinelsync.control.clients.ClientPage;
 import io.sentinelsync.control.migration.DeploymentPlan;
 import io.sentinelsync.control.migration.MigrationCommand;
@@ -60,6 +61,9 @@ import org.jspecify.annotations.Nullable;
 public class AdminClient {
     /** A node plans a deployment by reading the source, and repeats that during a failover. */
     protected static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Exceeds the time after which the node abandons a backup. */
+    private static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final long PROBE_STAGGER_MILLIS = 200;
@@ -250,6 +254,10 @@ public class AdminClient {
 
     public Outcome confirmResnapshot(ResnapshotConfirmation request) {
         return sendRequest("POST", formatPath("source", "confirm-resnapshot"), request, Outcome.class);
+    }
+
+    public ClusterBackup.Result createBackup() {
+        return sendRequest("POST", formatPath("backup"), null, BACKUP_TIMEOUT, ClusterBackup.Result.class);
     }
 
     /** Returns JSON, because a backup must keep the fields that this release does not know. */

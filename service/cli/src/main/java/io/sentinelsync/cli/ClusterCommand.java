@@ -4,6 +4,7 @@ import io.sentinelsync.admin.AdminMessages.ResnapshotConfirmation;
 import io.sentinelsync.admin.AdminMessages.SourceMove;
 import io.sentinelsync.admin.AdminMessages.Takeover;
 import io.sentinelsync.cli.options.AdminOptions;
+import io.sentinelsync.control.backup.ClusterBackup;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,8 +13,18 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description =
-                "Gives a source database to a cluster. With the tools archive, also runs a cluster on this machine.")
+                "Backs up a cluster, or gives it a source database. With the tools archive, also runs a cluster on this machine.")
 final class ClusterCommand {
+    @Command(
+            name = "backup",
+            description =
+                    "Writes a backup into the data directory of every replicator and storage node, while the cluster runs.")
+    void createBackup(@Mixin AdminOptions admin) throws IOException {
+        ClusterBackup.Result backup = admin.createClient().createBackup();
+        System.out.printf(
+                "Wrote %s in the data directories of %s. Copy it from each of those nodes, and then delete it there.%n",
+                backup.name(), backup.nodeIds());
+    }
 
     @Command(
             name = "take-over",

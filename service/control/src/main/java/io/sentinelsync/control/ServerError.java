@@ -18,6 +18,10 @@ public enum ServerError implements ErrorCode {
     ADMIN_OVERLOADED,
     /** The rule set changed concurrently, or its migration does not allow the request. */
     MIGRATION_CONFLICT,
+    /** {@code cluster backup} made no backup. The message has the cause. */
+    BACKUP_FAILED,
+    /** Event: a node deleted the directory of {@code cluster backup}, because its disk is nearly full. */
+    BACKUP_DELETED,
     /** Event: an operator ran {@code rules deploy}. */
     RULES_DEPLOYED,
     /** Event: an operator ran {@code rules confirm-restore}. */

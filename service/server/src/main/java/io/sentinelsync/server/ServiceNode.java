@@ -9,6 +9,8 @@ import io.sentinelsync.cluster.metadata.NodeTombstone;
 import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.cluster.node.ClusterNode;
 import io.sentinelsync.control.CheckpointRetainer;
+import io.sentinelsync.control.backup.ClusterBackup;
+import io.sentinelsync.control.backup.NodeBackup;
 import io.sentinelsync.control.clients.ClientDirectory;
 import io.sentinelsync.control.clients.ClientQueries;
 import io.sentinelsync.control.migration.EmptySourceCheck;
@@ -146,8 +148,9 @@ public final class ServiceNode implements AutoCloseable {
                 config.sentinel()));
         sourceHost.setSentinel(sentinel);
         Source source = sentinel.guardSource(unguardedSource);
+        StorageService storageService = null;
         if (config.cluster().roles().contains(Role.STORAGE)) {
-            addService(new StorageService(
+            storageService = addService(new StorageService(
                     cluster,
                     events,
                     meters,
@@ -185,6 +188,14 @@ public final class ServiceNode implements AutoCloseable {
                     rocks,
                     config.replicator()));
         }
+        addService(new NodeBackup(
+                cluster,
+                events,
+                raftHost,
+                member.getDiskBudget(),
+                config.cluster(),
+                config.replicator().directory(),
+                storageService));
         addService(new HeadSampler(metadata, source));
         addService(new CheckpointRetainer(
                 metadata, feeds::readLatestHead, cluster.rpc().getControlLoop()));
@@ -257,6 +268,7 @@ public final class ServiceNode implements AutoCloseable {
                         rocks,
                         config.cluster().dataDirectory().resolve("verify"))));
         routes.addClusterRoutes(metadata, events, sentinel);
+        routes.addBackupRoutes(new ClusterBackup(cluster));
         routes.addProbeRoutes(reporter);
         var stallSampler = new StallSampler(trace);
         // GET /admin/trace?from=N: This node's recent trace events, from the sequence number N on. The format can

@@ -101,6 +101,11 @@ public final class ReplicatedMetadata implements Metadata, AutoCloseable {
         return MetadataFile.readFile(directory.resolve(COPY_FILE_NAME)).image().view();
     }
 
+    /** Copies the stored copy from {@code directory} to {@code targetDirectory}. Its node may be running. */
+    public static void copyStoredView(Path directory, Path targetDirectory) throws IOException {
+        MetadataFile.readFile(directory.resolve(COPY_FILE_NAME)).writeFile(targetDirectory.resolve(COPY_FILE_NAME));
+    }
+
     @Override
     public boolean isCoordinator() {
         return server.isLeader();

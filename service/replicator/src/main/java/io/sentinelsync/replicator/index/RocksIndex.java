@@ -57,9 +57,14 @@ public final class RocksIndex implements IndexReader, AutoCloseable {
         buffer = new WriteBehindBuffer(budget::getBatchBytes, backgroundExecutor, this::writeBatch);
         this.resources = resources;
         this.directory = directory;
-        databaseDirectory = directory.resolve("index");
+        databaseDirectory = getDatabaseDirectory(directory);
         store = openIntactStore();
         keyFilter = new KeyFilter(store, FAMILY, buffer, backgroundExecutor, budget);
+    }
+
+    /** Returns where an index in {@code directory} expects the files of {@link #createCheckpoint}. */
+    public static Path getDatabaseDirectory(Path directory) {
+        return directory.resolve("index");
     }
 
     @Override

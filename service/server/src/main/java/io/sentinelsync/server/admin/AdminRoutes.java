@@ -19,6 +19,7 @@ import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.node.Membership;
 import io.sentinelsync.control.ServerError;
+import io.sentinelsync.control.backup.ClusterBackup;
 import io.sentinelsync.control.clients.ClientQueries;
 import io.sentinelsync.control.migration.DeploymentPlan;
 import io.sentinelsync.control.migration.MigrationCommand;
@@ -303,6 +304,12 @@ public final class AdminRoutes {
                         .orElseThrow(() -> new ServiceException(
                                 ServerError.NOT_FOUND,
                                 "This node's last verification is not id=" + request.getParameter("id"))));
+    }
+
+    public void addBackupRoutes(ClusterBackup backup) {
+        // POST /admin/backup (`cluster backup`): Writes a backup into the data directory of every replicator and
+        // storage node. Returns `{name, nodeIds}`. See docs/runbook.md#backups.
+        router.addRoute("POST /admin/backup", request -> backup.createBackup());
     }
 
     public void addClusterRoutes(Metadata metadata, EventLog events, SentinelService sentinel) {

@@ -233,6 +233,11 @@ public final class BucketStore implements AutoCloseable {
         return flushedIndex.accumulateAndGet(index, Math::max);
     }
 
+    /** Flushes, and hard-links a store that {@link #open} accepts into {@code targetDirectory}, which must not exist. */
+    public void createCheckpoint(Path targetDirectory) {
+        database.createCheckpoint(targetDirectory);
+    }
+
     /** Returns a log index through which the applied entries are durable. */
     public long getFlushedIndex() {
         return flushedIndex.get();

@@ -10,6 +10,7 @@ import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksError;
+import io.sentinelsync.storage.ReplicaBackup;
 import io.sentinelsync.storage.ReplicaStatistics;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.BucketStore;
@@ -24,6 +25,7 @@ import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.feed.FeedError;
 import io.sentinelsync.stream.feed.StorageProgress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -220,6 +222,16 @@ final class ActiveStore {
                         .cardinality(),
                 store.getDiskBytes(),
                 store.getResumeDataBytes());
+    }
+
+    /** Thread-safe. The feed continues meanwhile. */
+    ReplicaBackup writeBackup(Path targetDirectory) {
+        long minIndex = store.getHead().position().index();
+        var partitions = (BitSet) store.getPartitions().getComplete().clone();
+        store.createCheckpoint(targetDirectory);
+        partitions.and(store.getPartitions().getComplete());
+        return new ReplicaBackup(
+                shardId, minIndex, store.getHead().position().index(), PartitionSets.toSet(partitions));
     }
 
     void close(boolean flush) {

@@ -8,6 +8,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksError;
 import io.sentinelsync.rocksdb.RocksStore;
+import io.sentinelsync.storage.ReplicaBackup;
 import io.sentinelsync.storage.ReplicaStatistics;
 import io.sentinelsync.storage.StorageError;
 import io.sentinelsync.storage.engine.BucketStore;
@@ -69,6 +70,11 @@ public final class StreamReplica {
             }
             throw e;
         }
+    }
+
+    /** Blocks. Writes nothing and returns empty while the store is being opened or replaced. */
+    public Optional<ReplicaBackup> writeBackup(Path targetDirectory) {
+        return getActiveStore().map(store -> store.writeBackup(targetDirectory));
     }
 
     /** Stops the replica, and either flushes or deletes its store. Call it once. */

@@ -20,6 +20,7 @@ import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.storage.NodeStatistics;
+import io.sentinelsync.storage.ReplicaBackup;
 import io.sentinelsync.storage.ReplicaStatistics;
 import io.sentinelsync.storage.StorageSettings;
 import io.sentinelsync.storage.placement.PartitionMap;
@@ -105,6 +106,22 @@ public final class StorageService implements AutoCloseable {
                 replicas.values().stream()
                         .flatMap(replica -> replica.getStatistics().stream())
                         .toList());
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Writes a backup of each store into {@code targetDirectory}, from which a storage service can start. Blocks. */
+    public List<ReplicaBackup> writeBackup(Path targetDirectory) throws IOException {
+        Files.createDirectories(targetDirectory);
+        return replicas.entrySet().stream()
+                .flatMap(replica ->
+                        replica
+                                .getValue()
+                                .writeBackup(targetDirectory.resolve(DIRECTORY_PREFIX + replica.getKey()))
+                                .stream())
+                .toList();
     }
 
     /** Flushes and closes every store. */
