@@ -2,6 +2,9 @@ package io.sentinelsync.source.mongo;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.Duration;
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.CollectionNames;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.CollectionFilter;
@@ -30,6 +33,14 @@ final class Catalog {
 
     /** Only the service uses the sentinel's collection, so a wait for its lock delays no operation of the application. */
     private static final int SENTINEL_MAX_TIME_MILLIS = 500;
+
+    /**
+     * {@code mongorestore --drop} creates a collection right after its drop, and aborts if that fails. Nothing at the source shows that such
+     * a tool is running, so only a wait can leave the creation to it. The drop returns once a majority has it.
+     */
+    private static final Duration RESTORE_CREATE_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration CREATE_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final PinnedSession session;
     private final SourceDialect dialect;
@@ -186,6 +197,9 @@ final class Catalog {
             return;
         }
         Optional<Entry> entry = findEntry(SentinelStore.COLLECTION);
+        if (entry.isEmpty() && SourceDialect.refusesRepeatedCreate(session)) {
+            entry = awaitSentinelCollection(RESTORE_CREATE_TIMEOUT);
+        }
         if (entry.isPresent() && entry.get().hasPostImages()) {
             return;
         }
@@ -204,6 +218,16 @@ final class Catalog {
                 throw e;
             }
         }
+    }
+
+    /** Returns empty if no other client has created the sentinel's collection within {@code timeout}. */
+    Optional<Entry> awaitSentinelCollection(Duration timeout) {
+        Optional<Entry> entry = Optional.empty();
+        for (Stopwatch wait = Stopwatch.createStarted(); entry.isEmpty() && wait.elapsed().compareTo(timeout) < 0; ) {
+            Uninterruptibles.sleepUninterruptibly(CREATE_POLL_INTERVAL);
+            entry = findEntry(SentinelStore.COLLECTION);
+        }
+        return entry;
     }
 
     boolean lacksPostImages(Entry entry) {

@@ -32,8 +32,7 @@ enum SourceDialect {
 
     /** Identifies the source, and refuses one on which a single sentinel does not order all writes. */
     static SourceDialect detectDialect(PinnedSession session, ShardCounter shards, ShardedSourceHost host) {
-        SourceDialect dialect = fromHello(
-                session.runCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument("hello", new BsonInt32(1))));
+        SourceDialect dialect = fromHello(readHello(session));
         if (dialect == DOCUMENTDB) {
             shards.checkSingleShard(session);
         } else if (dialect == SHARDED_MONGODB && !host.isFeatureLevelEnabled()) {
@@ -43,6 +42,15 @@ enum SourceDialect {
                     "finish the upgrade of all nodes.");
         }
         return dialect;
+    }
+
+    /** Returns whether {@code create} fails on this MongoDB server for an existing collection with the same options. */
+    static boolean refusesRepeatedCreate(PinnedSession session) {
+        return readHello(session).getNumber("maxWireVersion").intValue() < MONGODB_7_WIRE_VERSION;
+    }
+
+    private static BsonDocument readHello(PinnedSession session) {
+        return session.runCommand(PinnedSession.ADMIN_DATABASE, new BsonDocument("hello", new BsonInt32(1)));
     }
 
     static SourceDialect fromHello(BsonDocument hello) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
@@ -36,6 +38,22 @@ class SentinelCollectionIT extends MongoSourceFixture {
         assertThat(source.replaceSentinel(source.readSentinel(), createSentinel(1, 50)))
                 .isTrue();
         assertThat(bumpSentinel()).hasValue(51);
+    }
+
+    /** Only MongoDB 6.0 waits in this way, and the tests run later versions. */
+    @Test
+    void leavesCreationOfCollectionToRestore() {
+        try (var clients = new SourceClients(new SourceSettings(server.getUri(), database, TIMEOUT), null);
+                PinnedSession session = clients.openWriteSession(candidate -> true)) {
+            var catalog = new Catalog(session, SourceDialect.MONGODB);
+            assertThat(SourceDialect.refusesRepeatedCreate(session)).isFalse();
+            assertThat(catalog.awaitSentinelCollection(Duration.ofMillis(100))).isEmpty();
+
+            CompletableFuture<Optional<Catalog.Entry>> entry = CompletableFuture.supplyAsync(() -> catalog.awaitSentinelCollection(TIMEOUT));
+            server.getClient().getDatabase(database).createCollection(SentinelStore.COLLECTION);
+
+            assertThat(entry.join()).isPresent();
+        }
     }
 
     @Test
