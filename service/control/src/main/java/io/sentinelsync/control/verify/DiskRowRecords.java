@@ -1,5 +1,6 @@
 package io.sentinelsync.control.verify;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.DiskBudget;
@@ -11,11 +12,14 @@ import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
@@ -29,10 +33,23 @@ final class DiskRowRecords implements RowRecords {
     /** Covers the flushes and compactions that can follow a check of the free space. */
     private static final long MAX_PENDING_BYTES = 512 << 20;
 
+    private static final long BATCH_BYTES = 128 << 10;
+
+    private record PendingRecord(Bytes key, Bytes value) {}
+
+    /** Lets {@link #visitRows} wait for the batches that other threads have taken. */
+    private final ReadWriteLock visitLock = new ReentrantReadWriteLock();
+
     private final AtomicLong writtenBytes = new AtomicLong();
     private final LongSupplier availableBytes;
     private final Path directory;
     private final RocksStore database;
+
+    @GuardedBy("this")
+    private List<PendingRecord> pendingRecords = new ArrayList<>();
+
+    @GuardedBy("this")
+    private long pendingBytes;
 
     /** Deletes what a crashed verification left in {@code directory}. */
     DiskRowRecords(RocksResources resources, Path directory) {
@@ -51,14 +68,22 @@ final class DiskRowRecords implements RowRecords {
     public void putRecord(Bytes identity, int tag, Bytes value) {
         byte[] key = new BinaryWriter().writeRaw(identity).writeByte(tag).toArray();
         checkDiskSpace(key.length + value.length());
-        try (RocksBatch batch = database.createBatch()) {
-            batch.put(RocksFamily.DEFAULT, key, value.toArray());
-            batch.commit();
+        visitLock.readLock().lock();
+        try {
+            writeRecords(addPendingRecord(new PendingRecord(Bytes.wrap(key), value)));
+        } finally {
+            visitLock.readLock().unlock();
         }
     }
 
     @Override
     public void visitRows(BiConsumer<Bytes, Map<Integer, Bytes>> visitor) {
+        visitLock.writeLock().lock();
+        try {
+            writeRecords(takePendingRecords());
+        } finally {
+            visitLock.writeLock().unlock();
+        }
         try (RocksCursor cursor = database.openCursor(RocksFamily.DEFAULT, new byte[1], null)) {
             while (cursor.isValid()) {
                 if (Thread.currentThread().isInterrupted()) {
@@ -78,6 +103,31 @@ final class DiskRowRecords implements RowRecords {
     public void close() {
         database.close();
         RocksStore.deleteDirectory(directory);
+    }
+
+    /** Returns the records that the caller must write, which is none until a batch is full. */
+    private synchronized List<PendingRecord> addPendingRecord(PendingRecord record) {
+        pendingRecords.add(record);
+        pendingBytes += record.key().length() + record.value().length();
+        return pendingBytes < BATCH_BYTES ? List.of() : takePendingRecords();
+    }
+
+    private synchronized List<PendingRecord> takePendingRecords() {
+        List<PendingRecord> taken = pendingRecords;
+        pendingRecords = new ArrayList<>();
+        pendingBytes = 0;
+        return taken;
+    }
+
+    private void writeRecords(List<PendingRecord> records) {
+        if (records.isEmpty()) {
+            return;
+        }
+        try (RocksBatch batch = database.createBatch()) {
+            records.forEach(record -> batch.put(
+                    RocksFamily.DEFAULT, record.key().toArray(), record.value().toArray()));
+            batch.commit();
+        }
     }
 
     private static Bytes getIdentity(byte[] key) {

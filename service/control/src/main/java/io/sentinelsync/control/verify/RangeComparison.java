@@ -96,7 +96,7 @@ final class RangeComparison {
     private DocumentKey confirmDifferences(KeyRange range, Set<Bytes> suspectedRows, List<String> differences)
             throws InterruptedException {
         var matcher = new RowMatcher(new MemoryRowRecords(suspectedRows::contains));
-        try (var comparison = new SourceComparison(source, feeds, stream, rules, matcher)) {
+        try (var comparison = new SourceComparison(source, feeds, stream, matcher)) {
             // The higher limit leaves room for inserts since the first read.
             Chunk chunk = comparison.readCurrentChunk(collection, range, 2 * ScrubSchedule.CHUNK_DOCUMENT_COUNT);
             List<IndexPage> pages = readPages(chunk.coveredRange());

@@ -8,6 +8,7 @@ import io.sentinelsync.stream.RowKey;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Matches the rows that the source yields with the stored rows. Thread-safe. */
@@ -15,6 +16,27 @@ final class RowMatcher implements AutoCloseable {
     private static final int CHANGED_TAG = 0;
     private static final int EXPECTED_TAG = 1;
     private static final int STORED_TAG = 2;
+
+    /** The document that yields a row. */
+    record Origin(String collection, DocumentKey documentKey) {}
+
+    /** A row that differs. {@code origin} is null if no document yields it, and {@code storedHash} if it is not stored. */
+    record Difference(
+            Bytes identity,
+            @Nullable Origin origin,
+            @Nullable Long storedHash) {
+        String describeDifference() {
+            String row = describeRow(identity);
+            return origin == null
+                    ? row + " is stored, but no source document yields it"
+                    : "collection=%s document=%s: %s %s"
+                            .formatted(
+                                    origin.collection(),
+                                    origin.documentKey(),
+                                    row,
+                                    storedHash == null ? "is not stored" : "is stored with other data");
+        }
+    }
 
     private final RowRecords records;
 
@@ -41,13 +63,19 @@ final class RowMatcher implements AutoCloseable {
 
     /** Passes the identity and a description of each unchanged row that differs, and returns the number of changed rows. */
     long compareRows(BiConsumer<Bytes, String> onDifference) {
+        return findDifferences(
+                difference -> onDifference.accept(difference.identity(), difference.describeDifference()));
+    }
+
+    /** Passes each unchanged row that differs, and returns the number of changed rows. */
+    long findDifferences(Consumer<Difference> onDifference) {
         var changedRowCount = new AtomicLong();
         records.visitRows((identity, values) -> {
             if (values.containsKey(CHANGED_TAG)) {
                 changedRowCount.incrementAndGet();
             } else {
-                describeDifference(identity, values.get(EXPECTED_TAG), values.get(STORED_TAG))
-                        .ifPresent(description -> onDifference.accept(identity, description));
+                findDifference(identity, values.get(EXPECTED_TAG), values.get(STORED_TAG))
+                        .ifPresent(onDifference);
             }
         });
         return changedRowCount.get();
@@ -58,22 +86,22 @@ final class RowMatcher implements AutoCloseable {
         records.close();
     }
 
-    private static Optional<String> describeDifference(
+    static Bytes encodeIdentity(String bucket, Bytes rowKey) {
+        return new BinaryWriter().writeBytes(rowKey).writeString(bucket).toBytes();
+    }
+
+    private static Optional<Difference> findDifference(
             Bytes identity, @Nullable Bytes expected, @Nullable Bytes stored) {
+        Long storedHash = stored == null ? null : new BinaryReader(stored).readLong();
         if (expected == null) {
-            return Optional.of(describeRow(identity) + " is stored, but no source document yields it");
+            return Optional.of(new Difference(identity, null, storedHash));
         }
         var reader = new BinaryReader(expected);
         long expectedHash = reader.readLong();
-        if (stored != null && new BinaryReader(stored).readLong() == expectedHash) {
-            return Optional.empty();
-        }
-        return Optional.of("collection=%s document=%s: %s %s"
-                .formatted(
-                        reader.readString(),
-                        DocumentKey.readFrom(reader),
-                        describeRow(identity),
-                        stored == null ? "is not stored" : "is stored with other data"));
+        return storedHash != null && storedHash == expectedHash
+                ? Optional.empty()
+                : Optional.of(new Difference(
+                        identity, new Origin(reader.readString(), DocumentKey.readFrom(reader)), storedHash));
     }
 
     private static String describeRow(Bytes identity) {
@@ -83,7 +111,6 @@ final class RowMatcher implements AutoCloseable {
     }
 
     private void putRecord(String bucket, Bytes rowKey, int tag, BinaryWriter value) {
-        records.putRecord(
-                new BinaryWriter().writeBytes(rowKey).writeString(bucket).toBytes(), tag, value.toBytes());
+        records.putRecord(encodeIdentity(bucket, rowKey), tag, value.toBytes());
     }
 }

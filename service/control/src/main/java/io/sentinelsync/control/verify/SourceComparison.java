@@ -9,16 +9,12 @@ import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.core.StreamId;
-import io.sentinelsync.replicator.index.Row;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.rules.SyncRules;
 import io.sentinelsync.sentinel.CheckpointIds;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.source.Chunk;
-import io.sentinelsync.source.CollectionFilter;
-import io.sentinelsync.source.CollectionInfo;
-import io.sentinelsync.source.CollectionListing;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
@@ -31,13 +27,10 @@ import io.sentinelsync.stream.feed.PartitionListener;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,8 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Compares stored rows with the source while both change. Blocking and interruptible.
  *
  * <p>The source has no snapshot reads, so this class follows the log of each shard from before the first read to after the
- * last, and excludes every row that has an operation in between. Any other row had one value throughout, and a
- * difference in it is real.
+ * last, and excludes every row that has an operation in between. Any other row had one stored value throughout.
  */
 final class SourceComparison implements AutoCloseable {
     /** The comment of the reads of ranges. No stream has this ID, so the source's statistics do not count them as a snapshot. */
@@ -60,20 +52,16 @@ final class SourceComparison implements AutoCloseable {
 
     private final Source source;
     private final StreamId streamId;
-    private final SyncRules rules;
-    private final DocumentEvaluator evaluator;
     private final RowMatcher matcher;
     private final ExecutorService feedExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("verify-feed"));
     private final List<ShardFollower> followers;
     private volatile @Nullable ServiceException feedFailure;
 
-    SourceComparison(Source source, Feeds feeds, StreamRecord stream, SyncRules rules, RowMatcher matcher) {
+    SourceComparison(Source source, Feeds feeds, StreamRecord stream, RowMatcher matcher) {
         this.source = source;
         this.streamId = stream.id();
-        this.rules = rules;
         this.matcher = matcher;
-        evaluator = createEvaluator(rules);
         List<StreamHead> heads = Futures.collectAll(stream.listShards().stream().map(feeds::readLatestHead))
                 .join();
         heads.forEach(head -> checkComparable(stream, head));
@@ -107,41 +95,11 @@ final class SourceComparison implements AutoCloseable {
     }
 
     /**
-     * Adds the rows of every source document to the matcher, and passes each change of their count to {@code onProgress}. It
-     * avoids a snapshot's key ranges and filters, because it would omit the same documents as a faulty snapshot.
-     */
-    void scanSource(IntConsumer onProgress) throws InterruptedException {
-        long checkpointId = awaitFreshCheckpoint();
-        CollectionFilter filter = CollectionFilter.of(rules.getCollectionNames(), rules.getCollectionPrefixes());
-        CollectionListing listing = pollUntil(
-                "a current collection listing",
-                () -> source.listCollections(filter),
-                result -> parseCheckpointId(result.sentinel()) >= checkpointId);
-        for (CollectionInfo collection : listing.collections()) {
-            String name = collection.name();
-            var visitedCount = new AtomicInteger();
-            pollUntil(
-                    "a current scan of collection=" + name,
-                    () -> {
-                        // A failed cursor cannot resume, so its documents are read again.
-                        onProgress.accept(-visitedCount.getAndSet(0));
-                        return source.visitDocuments(
-                                streamId, name, sentinel -> parseCheckpointId(sentinel) >= checkpointId, documents -> {
-                                    addExpectedRows(name, documents);
-                                    visitedCount.addAndGet(documents.size());
-                                    onProgress.accept(documents.size());
-                                });
-                    },
-                    isComplete -> isComplete);
-        }
-    }
-
-    /**
      * Reads the first documents of {@code range}, from a server that has every write which was logged before the comparison
      * started. The caller adds their rows to the matcher.
      */
     Chunk readCurrentChunk(String collection, KeyRange range, int maxDocumentCount) throws InterruptedException {
-        long checkpointId = awaitFreshCheckpoint();
+        long checkpointId = awaitFreshCheckpoint(false);
         return pollUntil(
                 "a current read of collection=" + collection,
                 () -> source.readChunk(RANGE_READER_ID, collection, range, new BsonDocument(), maxDocumentCount),
@@ -164,8 +122,13 @@ final class SourceComparison implements AutoCloseable {
 
     /** Call after both scans. Describes each difference, and returns the number of rows that were excluded. */
     long compareRows(Consumer<String> onDifference) throws InterruptedException {
-        awaitFreshCheckpoint();
-        // A new document that only the earlier rules select has no operation.
+        awaitFreshCheckpoint(false);
+        checkSameRules();
+        return matcher.compareRows((identity, description) -> onDifference.accept(description));
+    }
+
+    /** Throws if the rules have changed in place, because a new document that only the earlier rules select has no operation. */
+    void checkSameRules() {
         if (followers.stream()
                 .anyMatch(follower -> !follower.followedHead.rules().equals(follower.initialHead.rules()))) {
             throw new ServiceException(
@@ -173,7 +136,6 @@ final class SourceComparison implements AutoCloseable {
                     "The rules of streamId=%s were changed in place during the verification. Remedy: repeat it."
                             .formatted(streamId));
         }
-        return matcher.compareRows((identity, description) -> onDifference.accept(description));
     }
 
     @Override
@@ -185,54 +147,57 @@ final class SourceComparison implements AutoCloseable {
     /**
      * Follows each log to a checkpoint that covers every source write and every logged operation from before the call.
      * Returns the highest of those checkpoints.
+     *
+     * @param awaitsResnapshots whether the time of a re-snapshot is exempt from the timeout
      */
-    private long awaitFreshCheckpoint() throws InterruptedException {
+    long awaitFreshCheckpoint(boolean awaitsResnapshots) throws InterruptedException {
         long sentinelId = pollUntil("an intact sentinel", () -> parseCheckpointId(source.readSentinel()), id -> id > 0);
         // The next bump can have been in flight before the read.
         long minCheckpointId = sentinelId + CheckpointIds.fromCounter(2);
         long highestId = 0;
         for (ShardFollower follower : followers) {
-            long reachedId = awaitCheckpoint(follower, minCheckpointId);
+            long reachedId = awaitCheckpoint(follower, minCheckpointId, awaitsResnapshots);
             // A higher ID can still be that first bump, if it has passed a fence.
             highestId = Math.max(
-                    highestId, reachedId == minCheckpointId ? reachedId : awaitCheckpoint(follower, reachedId + 1));
+                    highestId,
+                    reachedId == minCheckpointId
+                            ? reachedId
+                            : awaitCheckpoint(follower, reachedId + 1, awaitsResnapshots));
         }
         return highestId;
     }
 
-    private long awaitCheckpoint(ShardFollower follower, long minCheckpointId) throws InterruptedException {
-        return pollUntil(
-                "checkpointId=" + minCheckpointId,
-                () -> follower.followedHead.checkpointId(),
-                id -> id >= minCheckpointId);
-    }
-
-    private void addExpectedRows(String collection, List<Chunk.ScannedDocument> documents) {
-        if (Thread.currentThread().isInterrupted()) {
-            throw new CancellationException("The node is stopping.");
-        }
-        checkFeed();
-        for (Chunk.ScannedDocument scanned : documents) {
-            for (Row row : evaluator
-                    .evaluateDocument(collection, scanned.key(), scanned.document())
-                    .rows()) {
-                matcher.addExpectedRow(row.bucket(), row.rowKey(), row.data().computeHash(), collection, scanned.key());
+    private long awaitCheckpoint(ShardFollower follower, long minCheckpointId, boolean awaitsResnapshots)
+            throws InterruptedException {
+        while (true) {
+            StreamHead head = pollUntil(
+                    "checkpointId=" + minCheckpointId,
+                    () -> follower.followedHead,
+                    followed ->
+                            followed.checkpointId() >= minCheckpointId || (awaitsResnapshots && isResnapshotting()));
+            if (head.checkpointId() >= minCheckpointId) {
+                return head.checkpointId();
             }
+            Thread.sleep(POLL_MILLIS);
         }
     }
 
-    private static long parseCheckpointId(@Nullable Bytes sentinel) {
+    private boolean isResnapshotting() {
+        return followers.stream().anyMatch(follower -> follower.followedHead.state() == StreamState.RESNAPSHOTTING);
+    }
+
+    static long parseCheckpointId(@Nullable Bytes sentinel) {
         return SentinelDocument.parse(sentinel) instanceof SentinelDocument document ? document.getCheckpointId() : 0;
     }
 
-    private void checkFeed() {
+    void checkFeed() {
         if (feedFailure != null) {
             throw feedFailure;
         }
     }
 
     /** The timeout excludes the first attempt, which can be a scan of any duration. */
-    private <T> T pollUntil(String description, Supplier<T> query, Predicate<T> condition) throws InterruptedException {
+    <T> T pollUntil(String description, Supplier<T> query, Predicate<T> condition) throws InterruptedException {
         String lastFailure = "";
         for (Stopwatch retries = Stopwatch.createUnstarted();
                 retries.elapsed().compareTo(WAIT_TIMEOUT) < 0;

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,11 +95,11 @@ public final class VerificationService implements AutoCloseable {
     }
 
     private void runVerification(StreamRecord stream, boolean replicasOnly, Findings findings) {
-        try {
+        try (var workers = new VerificationWorkers()) {
             if (replicasOnly) {
-                compareReplicas(stream, findings, row -> {});
+                compareReplicas(stream, findings, workers, row -> {});
             } else {
-                compareWithSource(stream, findings);
+                compareWithSource(stream, findings, workers);
             }
             findings.markFinished(null);
         } catch (InterruptedException | RuntimeException e) {
@@ -117,21 +118,24 @@ public final class VerificationService implements AutoCloseable {
         }
     }
 
-    private void compareWithSource(StreamRecord stream, Findings findings) throws InterruptedException {
+    private void compareWithSource(StreamRecord stream, Findings findings, VerificationWorkers workers)
+            throws InterruptedException {
         SyncRules rules = stream.compileRules(stream.getLatestRules(), database);
         try (var matcher = new RowMatcher(new DiskRowRecords(resources, scratchDirectory));
-                var comparison = new SourceComparison(source, feeds, stream, rules, matcher)) {
-            comparison.scanSource(findings::addSourceDocuments);
-            compareReplicas(stream, findings, row -> {
+                var comparison = new SourceComparison(source, feeds, stream, matcher)) {
+            var verification = new SourceVerification(source, stream.id(), rules, matcher, comparison, workers);
+            verification.scanSource(findings::addSourceDocuments);
+            compareReplicas(stream, findings, workers, row -> {
                 if (rules.fillsBucket(row.bucket())) {
                     matcher.addStoredRow(row.bucket(), row.key().encode(), row.dataHash());
                 }
             });
-            findings.addChangedRows(comparison.compareRows(findings::addDifference));
+            findings.addChangedRows(verification.reportDifferences(findings::addDifference));
         }
     }
 
-    private void compareReplicas(StreamRecord stream, Findings findings, Consumer<RowPage.Row> rowConsumer)
+    private void compareReplicas(
+            StreamRecord stream, Findings findings, VerificationWorkers workers, Consumer<RowPage.Row> rowConsumer)
             throws InterruptedException {
         var listener = new ReplicaVerifier.Listener() {
             @Override
@@ -150,8 +154,9 @@ public final class VerificationService implements AutoCloseable {
                 findings.addUnverifiedCopy(nodeId);
             }
         };
-        for (int partition = 0; partition < Buckets.PARTITION_COUNT; partition++) {
-            new ReplicaVerifier(cluster, feeds, stream.getShard(partition), listener).verifyPartition(partition);
-        }
+        VerificationWorkers.awaitTasks(workers.submitTasks(
+                IntStream.range(0, Buckets.PARTITION_COUNT).boxed().toList(),
+                partition -> new ReplicaVerifier(cluster, feeds, stream.getShard(partition), listener)
+                        .verifyPartition(partition)));
     }
 }

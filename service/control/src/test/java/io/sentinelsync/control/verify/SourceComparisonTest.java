@@ -36,13 +36,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceComparisonTest {
     private static final StreamRecord STREAM = new StreamRecord(new StreamId(1), "rules", 1, "", false);
@@ -59,6 +59,7 @@ class SourceComparisonTest {
     private final List<Operation> pendingOperations = new ArrayList<>();
     private PartitionListener listener;
     private long counter = 10;
+    private String identity = "first";
     private RulesRevisions revisions = RulesRevisions.INITIAL;
 
     @Test
@@ -69,15 +70,17 @@ class SourceComparisonTest {
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
                 var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
-                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
-            comparison.scanSource(documentCount -> {});
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, matcher);
+                var workers = new VerificationWorkers()) {
+            var verification = new SourceVerification(createSource(), STREAM.id(), RULES, matcher, comparison, workers);
+            verification.scanSource(documentCount -> {});
             createPuts("equal=1", "stale=1", "surplus=1", "racing=1")
                     .forEach(put -> matcher.addStoredRow(
                             put.bucket(), put.rowKey(), put.data().computeHash()));
             // The source scan saw this write, but it reaches the log only after both scans.
             pendingOperations.addAll(createPuts("racing=2"));
 
-            assertThat(comparison.compareRows(differences::add)).isEqualTo(1);
+            assertThat(verification.reportDifferences(differences::add)).isEqualTo(1);
         }
         assertThat(differences)
                 .satisfiesExactlyInAnyOrder(
@@ -99,10 +102,13 @@ class SourceComparisonTest {
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
                 var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
-                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
-            comparison.scanSource(documentCount -> revisions = new RulesRevisions(1, 1));
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, matcher);
+                var workers = new VerificationWorkers()) {
+            var verification = new SourceVerification(createSource(), STREAM.id(), RULES, matcher, comparison, workers);
+            verification.scanSource(documentCount -> revisions = new RulesRevisions(1, 1));
 
-            assertThatThrownBy(() -> comparison.compareRows(differences::add)).hasMessageContaining("changed in place");
+            assertThatThrownBy(() -> verification.reportDifferences(differences::add))
+                    .hasMessageContaining("changed in place");
         }
         assertThat(differences).isEmpty();
     }
@@ -121,10 +127,6 @@ class SourceComparisonTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A reload of the same documents logs no operation, and the comparison does not check for a re-snapshot.",
-            withExceptions = AssertionError.class)
     void reportsNoDifferenceIfCollectionIsReloadedDuringScan(@TempDir Path directory) throws InterruptedException {
         Runnable startReload =
                 () -> listener.onBatch(new FeedEntry(createHead(StreamState.RESNAPSHOTTING), List.of(), List.of()))
@@ -135,12 +137,35 @@ class SourceComparisonTest {
 
     /** A cursor misses a document that an update of its shard key moves to a part that was already read. Any later read finds it. */
     @Test
-    @ExpectedToFail(
-            value = "The document of a row that is only stored is not read again by its key.",
-            withExceptions = AssertionError.class)
     void reportsNoDifferenceForDocumentThatMovesBetweenSourceShards(@TempDir Path directory)
             throws InterruptedException {
         assertThat(compareWithEmptyScan(directory, () -> {})).isEmpty();
+    }
+
+    /** The second read lacks the document "reloaded", as a large reload would exceed the rows that are read again. */
+    @Test
+    void scansCollectionAgainIfItWasReplacedDuringItsScan(@TempDir Path directory) throws InterruptedException {
+        chunks.add(createChunk(100, "transient=1"));
+        chunks.add(createChunk(100, "reloaded=1"));
+        List<String> differences = new ArrayList<>();
+        var documentCount = new AtomicInteger();
+        try (var resources = new RocksResources(16 << 20);
+                var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, matcher);
+                var workers = new VerificationWorkers()) {
+            var verification = new SourceVerification(createSource(), STREAM.id(), RULES, matcher, comparison, workers);
+            verification.scanSource(count -> {
+                documentCount.addAndGet(count);
+                identity = "second";
+            });
+            createPuts("reloaded=1")
+                    .forEach(put -> matcher.addStoredRow(
+                            put.bucket(), put.rowKey(), put.data().computeHash()));
+
+            verification.reportDifferences(differences::add);
+        }
+        assertThat(differences).isEmpty();
+        assertThat(documentCount).hasValue(1);
     }
 
     /**
@@ -155,8 +180,15 @@ class SourceComparisonTest {
                 yield encodeSentinel(counter - 2);
             }
             case "listCollections" ->
-                new CollectionListing(encodeSentinel(counter), List.of(new CollectionInfo("jobs", "")), false, null);
+                new CollectionListing(
+                        encodeSentinel(counter), List.of(new CollectionInfo("jobs", identity)), false, null);
             case "readChunk" -> createChunk(100, "equal=1", "stale=2", "racing=2");
+            case "splitKeyRanges" -> List.of(KeyRange.ALL);
+            case "findMissingKeys" ->
+                ((List<?>) arguments[1])
+                        .stream()
+                                .filter(DocumentKey.fromBsonValue(new BsonString("transient"))::equals)
+                                .toList();
             case "visitDocuments" -> visitChunk(chunks.remove(), arguments);
             default -> throw new UnsupportedOperationException(method.getName());
         });
@@ -196,12 +228,14 @@ class SourceComparisonTest {
         List<String> differences = new ArrayList<>();
         try (var resources = new RocksResources(16 << 20);
                 var matcher = new RowMatcher(new DiskRowRecords(resources, directory.resolve("matcher")));
-                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, RULES, matcher)) {
-            comparison.scanSource(documentCount -> duringScan.run());
+                var comparison = new SourceComparison(createSource(), createFeeds(), STREAM, matcher);
+                var workers = new VerificationWorkers()) {
+            var verification = new SourceVerification(createSource(), STREAM.id(), RULES, matcher, comparison, workers);
+            verification.scanSource(documentCount -> duringScan.run());
             createPuts("equal=1")
                     .forEach(put -> matcher.addStoredRow(
                             put.bucket(), put.rowKey(), put.data().computeHash()));
-            comparison.compareRows(differences::add);
+            verification.reportDifferences(differences::add);
         } catch (ServiceException e) {
             checkState(ServiceException.hasCode(e, VerificationError.VERIFICATION_NOT_POSSIBLE), e);
         }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the copies of a stream with each other, page by page. All copies answer for one checkpoint, so concurrent
@@ -56,6 +57,9 @@ public final class ReplicaVerifier {
     private final Feeds feeds;
     private final ShardId shardId;
     private final Listener listener;
+
+    /** Is kept until a read fails, as after a compaction. For a new checkpoint, each page would wait for the copies' next batch of the log. */
+    private @Nullable ShardReadPoint readPoint;
 
     public ReplicaVerifier(ClusterClient cluster, Feeds feeds, ShardId shardId, Listener listener) {
         this.cluster = cluster;
@@ -100,11 +104,11 @@ public final class ReplicaVerifier {
             Thread.sleep(200L * attempt);
             pages.clear();
             failure = "";
-            var request = new ReadRequest<>(
-                    ShardReadPoint.atCheckpoint(
-                            shardId, feeds.readLatestHead(shardId).join()),
-                    List.of(cursor),
-                    0);
+            if (readPoint == null || attempt > 0) {
+                readPoint = ShardReadPoint.atCheckpoint(
+                        shardId, feeds.readLatestHead(shardId).join());
+            }
+            var request = new ReadRequest<>(readPoint, List.of(cursor), 0);
             var calls = Maps.toMap(
                     getAssignment(cursor.partition()).listNodes().stream()
                             .filter(cluster.liveness()::isAlive)
