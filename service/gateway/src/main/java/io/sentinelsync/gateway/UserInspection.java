@@ -2,6 +2,7 @@ package io.sentinelsync.gateway;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.sentinelsync.core.Texts;
 import com.google.common.base.Ascii;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
@@ -32,7 +33,7 @@ public record UserInspection(
 
     /** Limits a client's text to the length that an inspection keeps. */
     public static String truncateText(String text) {
-        return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
+        return Texts.truncateText(text, MAX_TEXT_LENGTH);
     }
 
     public UserInspection withConnections(List<Connection> newConnections) {

@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.collect.Iterables;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.StreamId;
@@ -151,16 +154,15 @@ class ClientObservationTest {
                 .allMatch(json -> json.length() <= 1024);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "All users share one limit on closed connections, above which the newest are dropped.",
-            withExceptions = AssertionError.class)
-    void reportsClosedConnectionAfterManyReconnectsOfAnotherUser() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsClosedConnectionAfterManyReconnectsOfAnotherUser(boolean changesClientId) throws Exception {
         try (var limited = new GatewayFixture(Map.of("maxBufferedBytes", 100_000), null)) {
             List<String> userIds = new ArrayList<>(Collections.nCopies(40, "ben"));
             userIds.add("cleo");
             for (String userId : userIds) {
-                HttpSyncStream stream = limited.openStream(userId, "{\"client_id\": \"tablet\"}");
+                String clientId = changesClientId ? UUID.randomUUID().toString() : "tablet";
+                HttpSyncStream stream = limited.openStream(userId, "{\"client_id\": \"%s\"}".formatted(clientId));
                 stream.readCheckpoint();
                 stream.close();
                 await().atMost(TIMEOUT)
@@ -193,9 +195,6 @@ class ClientObservationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A long value is truncated between the two halves of a surrogate pair.",
-            withExceptions = AssertionError.class)
     void truncatesAppMetadataBetweenCodePoints() throws Exception {
         String value = Character.toString(0x1F600).repeat(100);
         gateway.openStream(

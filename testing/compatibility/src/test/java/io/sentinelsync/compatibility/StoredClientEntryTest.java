@@ -2,6 +2,7 @@ package io.sentinelsync.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.control.clients.ClientEntry;
 import io.sentinelsync.control.clients.ClientKey;
 import io.sentinelsync.core.BinaryReader;
@@ -14,9 +15,10 @@ import org.junit.jupiter.api.Test;
 
 class StoredClientEntryTest {
     private static final String FILE_NAME = "client-entry-1.txt";
+    private static final String COPY_FILE_NAME = "client-entry-2.txt";
 
     @Test
-    void keepsKeyAndEncodingOfFeatureLevel6() throws IOException {
+    void keepsKeyAndEncodingOfEntryAndItsCopy() throws IOException {
         var entry = new ClientEntry(
                 ClientKey.fromIds("ana", "device"),
                 "ana",
@@ -34,5 +36,10 @@ class StoredClientEntryTest {
         byte[] stored =
                 HexFormat.of().parseHex(StoredSamples.readText(FILE_NAME).strip());
         assertThat(ClientEntry.readFrom(new BinaryReader(Bytes.wrap(stored)))).isEqualTo(entry);
+
+        ClientEntry copy = entry.toCopy(new NodeId("n1"));
+        StoredSamples.assertLinesUnchanged(COPY_FILE_NAME, List.of(copy.writeTo(new BinaryWriter()).toBytes().toString()));
+        byte[] storedCopy = HexFormat.of().parseHex(StoredSamples.readText(COPY_FILE_NAME).strip());
+        assertThat(ClientEntry.readFrom(new BinaryReader(Bytes.wrap(storedCopy)))).isEqualTo(copy);
     }
 }

@@ -51,7 +51,7 @@ public final class ClientDirectory implements AutoCloseable {
     private static final Map<String, Duration> METRIC_AGES =
             Map.of("5m", Duration.ofMinutes(5), "1h", Duration.ofHours(1), "1d", Duration.ofDays(1));
 
-    private record OpenStore(ClientStore store, ClientRecorder recorder, ClientPruner pruner) {}
+    private record OpenStore(ClientStore store, ClientRecorder recorder, ClientPruner pruner, ClientCopier copier) {}
 
     private final ClusterClient cluster;
     private final BiConsumer<Map<StreamId, Long>, Consumer<ClientObservation>> observer;
@@ -85,7 +85,7 @@ public final class ClientDirectory implements AutoCloseable {
         this.rocks = rocks;
         this.diskBudget = diskBudget;
         this.directory = directory;
-        ClientMethods.registerMethods(cluster.rpc(), this::getStore, reader);
+        ClientMethods.registerMethods(cluster.rpc(), this::getStore, reader, this::submitWrite);
         METRIC_AGES.forEach((label, age) -> {
             registerGauge(meters, label, age, true);
             registerGauge(meters, label, age, false);
@@ -133,6 +133,9 @@ public final class ClientDirectory implements AutoCloseable {
             if (prunesEntries) {
                 open.pruner()
                         .pruneEntries(new ClientQueries(cluster).createPeerReader(), !streamTimes.isEmpty(), nowMillis);
+                if (streamTimes.isEmpty()) {
+                    open.copier().copyEntries();
+                }
             }
         } catch (ServiceException e) {
             closeStore();
@@ -151,12 +154,18 @@ public final class ClientDirectory implements AutoCloseable {
         }
     }
 
+    /** Each other gateway sends one batch in an interval, which bounds the queue while the store accepts calls. */
+    private void submitWrite(Runnable write) {
+        getStore();
+        writer.execute(write);
+    }
+
     private OpenStore ensureOpen() {
         OpenStore open = openStore;
         if (open == null) {
             ClientStore store = ClientStore.open(rocks, directory);
             open = new OpenStore(
-                    store, new ClientRecorder(store, laggingStreams), new ClientPruner(store, MAX_ENTRY_BYTES));
+                    store, new ClientRecorder(store, laggingStreams), new ClientPruner(store, MAX_ENTRY_BYTES), new ClientCopier(cluster, store));
             openStore = open;
         }
         return open;

@@ -1,5 +1,8 @@
 package io.sentinelsync.control.clients;
 
+import io.sentinelsync.core.NodeId;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.gateway.ClientObservation;
@@ -8,6 +11,7 @@ import io.sentinelsync.gateway.ClientObservation;
  * What one gateway knows of one client. The components are those of {@link ClientObservation}, over all its connections.
  *
  * @param detail why the connection closed, or why its stream lags; can be empty
+ * @param origin the gateway that served the client, if this is a copy of its entry. A copy needs feature level 7
  */
 public record ClientEntry(
         ClientKey key,
@@ -19,11 +23,17 @@ public record ClientEntry(
         long contactAtMillis,
         long syncedAtMillis,
         String state,
-        String detail) {
+        String detail,
+        @Nullable NodeId origin) {
     private static final int FORMAT_VERSION = 1;
+    private static final int COPY_FORMAT_VERSION = 2;
+
+    public ClientEntry(ClientKey key, String userId, String clientId, String appMetadata, String ruleSet, long firstSeenAtMillis, long contactAtMillis, long syncedAtMillis, String state, String detail) {
+        this(key, userId, clientId, appMetadata, ruleSet, firstSeenAtMillis, contactAtMillis, syncedAtMillis, state, detail, null);
+    }
 
     public static ClientEntry readFrom(BinaryReader reader) {
-        reader.checkVersion("client entry", FORMAT_VERSION);
+        int version = reader.readVersion("client entry", COPY_FORMAT_VERSION);
         return new ClientEntry(
                 ClientKey.readFrom(reader),
                 reader.readString(),
@@ -34,11 +44,12 @@ public record ClientEntry(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readString(),
-                reader.readString());
+                reader.readString(),
+                version == COPY_FORMAT_VERSION ? new NodeId(reader.readString()) : null);
     }
 
     public BinaryWriter writeTo(BinaryWriter writer) {
-        return key.writeTo(writer.writeByte(FORMAT_VERSION))
+        key.writeTo(writer.writeByte(origin == null ? FORMAT_VERSION : COPY_FORMAT_VERSION))
                 .writeString(userId)
                 .writeString(clientId)
                 .writeString(appMetadata)
@@ -48,6 +59,12 @@ public record ClientEntry(
                 .writeVarLong(syncedAtMillis)
                 .writeString(state)
                 .writeString(detail);
+        return origin == null ? writer : writer.writeString(origin.value());
+    }
+
+    /** Returns the entry that the gateway {@code holder} sends to another. */
+    public ClientEntry toCopy(NodeId holder) {
+        return new ClientEntry(key, userId, clientId, appMetadata, ruleSet, firstSeenAtMillis, contactAtMillis, syncedAtMillis, state, detail, requireNonNullElse(origin, holder));
     }
 
     boolean isCurrent() {
@@ -70,7 +87,12 @@ public record ClientEntry(
 
     /** Returns whether a merge of the two entries takes nothing that the list shows from {@code other}. */
     boolean supersedes(ClientEntry other) {
-        return isNewerThan(other) && addHistory(other).getPosition().equals(getPosition());
+        return isNewerThan(other) && includes(other);
+    }
+
+    /** Returns whether this entry is a copy of {@code other}, or supersedes it. */
+    boolean includes(ClientEntry other) {
+        return !other.isNewerThan(this) && addHistory(other).getPosition().equals(getPosition());
     }
 
     ClientEntry mergeWith(ClientEntry other) {
@@ -120,6 +142,7 @@ public record ClientEntry(
                 contactMillis,
                 syncedMillis,
                 state,
-                detail);
+                detail,
+                origin);
     }
 }

@@ -1,5 +1,9 @@
 package io.sentinelsync.control.clients;
 
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
@@ -7,6 +11,22 @@ import io.sentinelsync.stream.ObservedRequest;
 
 /** Identifies one device of one user by the hashes of their IDs. A user's stored keys are adjacent. */
 public record ClientKey(long userKey, long deviceKey) {
+    private static final int MAX_USER_ID_LENGTH = 256;
+    private static final Pattern TRUNCATED_USER_ID = Pattern.compile("(?s).{100,}\\.\\.\\.#(\\p{XDigit}{16})");
+
+    /** Returns the ID that the list shows. A truncated one ends with the user's key, by which {@link #parseUserKey} finds it. */
+    static String truncateUserId(String userId) {
+        return userId.length() <= MAX_USER_ID_LENGTH
+                ? userId
+                : Texts.truncateText(userId, MAX_USER_ID_LENGTH) + "#" + HexFormat.of().toHexDigits(ObservedRequest.computeUserKey(userId));
+    }
+
+    /** {@code userId} is a whole ID or a result of {@link #truncateUserId}. */
+    static long parseUserKey(String userId) {
+        Matcher truncated = TRUNCATED_USER_ID.matcher(userId);
+        return truncated.matches() ? HexFormat.fromHexDigitsToLong(truncated.group(1)) : ObservedRequest.computeUserKey(userId);
+    }
+
     public static ClientKey fromIds(String userId, String clientId) {
         return new ClientKey(
                 ObservedRequest.computeUserKey(userId), Bytes.fromUtf8(clientId).computeHash());

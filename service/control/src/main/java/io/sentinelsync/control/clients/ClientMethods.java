@@ -2,6 +2,8 @@ package io.sentinelsync.control.clients;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import java.time.Duration;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Codec;
@@ -14,8 +16,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The RPC methods that read a gateway's {@link ClientStore}. They need feature level 6. */
+/** The RPC methods of a gateway's {@link ClientStore}. They need feature level 6, unless they name another. */
 final class ClientMethods {
+    static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(2000);
+
     /** The arguments of {@link ClientStore#readPositions}. */
     record PositionRange(StalePosition previous, long maxMillis, int maxCount) {}
 
@@ -46,10 +50,26 @@ final class ClientMethods {
             new Codec<>((userKey, writer) -> writer.writeLong(userKey), BinaryReader::readLong),
             ENTRIES);
 
+    /** The request has the devices' keys. Needs feature level 7. */
+    static final RpcMethod<List<Long>, List<DeviceUse>> READ_DEVICE_USES = new RpcMethod<>(
+            "clients.readDeviceUses",
+            TrafficClass.BULK,
+            createListCodec((deviceKey, writer) -> writer.writeLong(deviceKey), BinaryReader::readLong),
+            createListCodec(DeviceUse::writeTo, DeviceUse::readFrom));
+
+    /** Needs feature level 7. */
+    static final RpcMethod<List<ClientEntry>, Boolean> WRITE_COPIES =
+            new RpcMethod<>("clients.writeCopies", TrafficClass.BULK, ENTRIES, RpcMethod.ACKNOWLEDGEMENT);
+
     private ClientMethods() {}
 
-    /** {@code store} can throw, which fails the call. */
-    static void registerMethods(Rpc rpc, Supplier<ClientStore> store, Executor executor) {
+    /** {@code store} can throw, which fails the call. {@code writeExecutor} runs on the store's writing thread. */
+    static void registerMethods(Rpc rpc, Supplier<ClientStore> store, Executor executor, Executor writeExecutor) {
+        rpc.register(READ_DEVICE_USES, deviceKeys -> supplyAsync(() -> store.get().readDeviceUses(deviceKeys), executor));
+        rpc.register(WRITE_COPIES, copies -> supplyAsync(() -> {
+            ClientCopier.storeCopies(store.get(), copies);
+            return true;
+        }, writeExecutor));
         rpc.register(
                 READ_POSITIONS,
                 range -> supplyAsync(

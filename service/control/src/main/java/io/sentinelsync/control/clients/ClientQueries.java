@@ -3,6 +3,11 @@ package io.sentinelsync.control.clients;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import static java.util.Objects.requireNonNullElse;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Iterables;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
@@ -39,8 +44,6 @@ public final class ClientQueries {
     public static final int DEFAULT_PAGE_SIZE = 100;
     public static final int MAX_PAGE_SIZE = 1000;
 
-    private static final Duration CALL_TIMEOUT = FailureTimeouts.scaleMillis(2000);
-
     /** After a gateway's restart, a page can have to skip the old entries of all its clients. It then ends early. */
     private static final long MAX_SKIP_NANOS = MILLISECONDS.toNanos(500);
 
@@ -61,7 +64,7 @@ public final class ClientQueries {
         final List<NodeId> missing = new ArrayList<>();
 
         <Q, R> Map<NodeId, R> callAll(RpcMethod<Q, R> method, Q request) {
-            Map<NodeId, R> responses = cluster.callLiveNodes(List.copyOf(remaining), method, request, CALL_TIMEOUT)
+            Map<NodeId, R> responses = cluster.callLiveNodes(List.copyOf(remaining), method, request, ClientMethods.CALL_TIMEOUT)
                     .join();
             remaining.stream()
                     .map(NodeRecord::id)
@@ -104,9 +107,15 @@ public final class ClientQueries {
                     .toList();
             Map<ClientKey, LocatedEntry> entries = mergeEntries(gateways.callAll(
                     ClientMethods.READ_ENTRIES, List.copyOf(Lists.transform(positions, StalePosition::key))));
+            ListMultimap<Long, DeviceUse> deviceUses = readDeviceUses(gateways, positions.stream()
+                    .filter(position -> isListedAt(entries.get(position.key()), position, nowMillis))
+                    .map(position -> position.key().deviceKey())
+                    .distinct()
+                    .toList());
             for (StalePosition position : positions) {
                 LocatedEntry merged = entries.get(position.key());
-                if (merged != null && isListedAt(merged.entry(), position, nowMillis)) {
+                if (merged != null && isListedAt(merged, position, nowMillis)
+                        && !DeviceUse.hasLaterUser(merged.entry(), deviceUses.get(position.key().deviceKey()))) {
                     if (clients.size() == limit) {
                         return createPage(nowMillis, clients, previous, gateways.missing);
                     }
@@ -130,7 +139,7 @@ public final class ClientQueries {
         }
         long nowMillis = System.currentTimeMillis();
         return mergeEntries(
-                        new Gateways().callAll(ClientMethods.READ_USER_ENTRIES, ObservedRequest.computeUserKey(userId)))
+                        new Gateways().callAll(ClientMethods.READ_USER_ENTRIES, ClientKey.parseUserKey(userId)))
                 .values()
                 .stream()
                 .filter(merged -> !ClientPruner.isExpired(merged.entry(), nowMillis))
@@ -153,16 +162,24 @@ public final class ClientQueries {
         return cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_6);
     }
 
-    private static boolean isListedAt(ClientEntry merged, StalePosition position, long nowMillis) {
-        return !merged.isCurrent()
-                && merged.getPosition().equals(position)
-                && !ClientPruner.isExpired(merged, nowMillis);
+    private ListMultimap<Long, DeviceUse> readDeviceUses(Gateways gateways, List<Long> deviceKeys) {
+        if (deviceKeys.isEmpty() || !cluster.metadata().getView().isEnabled(FeatureLevel.LEVEL_7)) {
+            return ImmutableListMultimap.of();
+        }
+        return Multimaps.index(
+                Iterables.concat(gateways.callAll(ClientMethods.READ_DEVICE_USES, deviceKeys).values()), use -> use.key().deviceKey());
+    }
+
+    private static boolean isListedAt(@Nullable LocatedEntry merged, StalePosition position, long nowMillis) {
+        return merged != null && !merged.entry().isCurrent()
+                && merged.entry().getPosition().equals(position)
+                && !ClientPruner.isExpired(merged.entry(), nowMillis);
     }
 
     private static Map<ClientKey, LocatedEntry> mergeEntries(Map<NodeId, List<ClientEntry>> entriesByNode) {
         Map<ClientKey, LocatedEntry> merged = new HashMap<>();
         entriesByNode.forEach((node, entries) -> entries.forEach(
-                entry -> merged.merge(entry.key(), new LocatedEntry(node, entry), LocatedEntry::mergeWith)));
+                entry -> merged.merge(entry.key(), new LocatedEntry(requireNonNullElse(entry.origin(), node), entry), LocatedEntry::mergeWith)));
         return merged;
     }
 

@@ -28,7 +28,6 @@ final class ClientRecorder {
     /** The stored times of a client that is behind are rewritten once they have advanced by this much. */
     private static final long MAX_TIME_ERROR_MILLIS = 35_000;
 
-    private static final int MAX_USER_ID_LENGTH = 256;
     private static final int BATCH_SIZE = 1000;
 
     /** A connected client's last written entry, and the number of the last observation that confirmed it. */
@@ -101,7 +100,7 @@ final class ClientRecorder {
         }
         return new ClientEntry(
                 ClientKey.fromIds(observation.userId(), observation.clientId()),
-                Ascii.truncate(observation.userId(), MAX_USER_ID_LENGTH, "..."),
+                ClientKey.truncateUserId(observation.userId()),
                 observation.clientId(),
                 observation.appMetadata(),
                 observation.ruleSet(),

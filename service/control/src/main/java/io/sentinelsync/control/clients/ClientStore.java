@@ -42,8 +42,9 @@ final class ClientStore implements AutoCloseable {
     private static final int USER_SLOT_COUNT = 1 << 19;
 
     private final RocksStore database;
+    private final DeviceIndex devices;
 
-    /** The numbers of entries that are not current, by the minute since which they are stale. */
+    /** The numbers of entries that are neither current nor copies, by the minute since which they are stale. */
     private final NavigableMap<Long, Integer> offlineCounts = new ConcurrentSkipListMap<>();
 
     private final NavigableMap<Long, Integer> connectedCounts = new ConcurrentSkipListMap<>();
@@ -59,18 +60,25 @@ final class ClientStore implements AutoCloseable {
     private volatile long entryBytes;
     private boolean hasUnflushedWrites;
 
-    private ClientStore(RocksStore database) {
+    private ClientStore(RocksStore database, DeviceIndex devices) {
         this.database = database;
+        this.devices = devices;
     }
 
     /** Opens or creates the store. The connections of the previous process have ended, so all entries become offline. */
     static ClientStore open(RocksResources resources, Path directory) {
-        var store = new ClientStore(RocksStore.open(resources, directory, List.of(ENTRIES, POSITIONS)));
+        RocksStore database = RocksStore.open(resources, directory, List.of(ENTRIES, POSITIONS));
+        DeviceIndex devices = null;
         try {
+            devices = new DeviceIndex(resources, directory.resolveSibling(directory.getFileName() + "-by-device"));
+            var store = new ClientStore(database, devices);
             store.recoverEntries();
             return store;
         } catch (RuntimeException e) {
-            store.close();
+            database.close();
+            if (devices != null) {
+                devices.close();
+            }
             throw e;
         }
     }
@@ -124,6 +132,10 @@ final class ClientStore implements AutoCloseable {
                 Integer.MAX_VALUE);
     }
 
+    List<DeviceUse> readDeviceUses(List<Long> deviceKeys) {
+        return devices.readUses(deviceKeys);
+    }
+
     /** Returns entries in the order of their keys, from the first one if {@code previousKey} is null. */
     List<ClientEntry> readEntriesAfter(@Nullable ClientKey previousKey, int maxCount) {
         return scanEntries(previousKey == null ? new byte[0] : getSuccessor(previousKey.toArray()), null, maxCount);
@@ -168,6 +180,7 @@ final class ClientStore implements AutoCloseable {
             batch.commit();
         }
         countUsers(removed, -1);
+        devices.replaceEntries(removed, added);
         hasUnflushedWrites |= !removed.isEmpty() || !added.isEmpty();
     }
 
@@ -193,6 +206,7 @@ final class ClientStore implements AutoCloseable {
     @Override
     public void close() {
         database.close();
+        devices.close();
     }
 
     private void recoverEntries() {
@@ -202,6 +216,7 @@ final class ClientStore implements AutoCloseable {
         while (!entries.isEmpty()) {
             entries.forEach(entry -> countEntry(entry, 1));
             countUsers(entries, 1);
+            devices.replaceEntries(List.of(), entries);
             List<ClientEntry> connected =
                     entries.stream().filter(entry -> !entry.isOffline()).toList();
             replaceEntries(
@@ -237,7 +252,7 @@ final class ClientStore implements AutoCloseable {
     private void countEntry(ClientEntry entry, int sign) {
         entryBytes +=
                 (long) sign * (KEY_BYTES_PER_ENTRY + ENTRY_CODEC.encode(entry).length());
-        if (!entry.isCurrent()) {
+        if (!entry.isCurrent() && entry.origin() == null) {
             (entry.isOffline() ? offlineCounts : connectedCounts)
                     .merge(
                             MILLISECONDS.toMinutes(entry.getPosition().staleSinceMillis()),
@@ -251,7 +266,7 @@ final class ClientStore implements AutoCloseable {
     }
 
     /** Each small flush spans all keys. Writes never stop, because a low disk can postpone compactions indefinitely. */
-    private static void configureFamily(ColumnFamilyOptions options) {
+    static void configureFamily(ColumnFamilyOptions options) {
         RocksFamily.useUniversalCompaction(options, 6, 10, 50);
         options.setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE).setLevel0StopWritesTrigger(Integer.MAX_VALUE);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -48,6 +49,7 @@ class ClientListTest {
     private final class Gateway {
         final NodeId id;
         final Rpc rpc = Rpc.start(RpcSettings.forLoopback(0));
+        final ClusterClient cluster;
         final ClientQueries queries;
         volatile ClientStore store;
         ClientRecorder recorder;
@@ -58,8 +60,9 @@ class ClientListTest {
                             NodeRecord.TABLE.getKey(id),
                             NodeRecord.createActive(id, rpc.getAddress(), "", Set.of(Role.GATEWAY))))
                     .join();
-            queries = new ClientQueries(new ClusterClient(id, rpc, metadata, node -> !unreachableNodes.contains(node)));
-            ClientMethods.registerMethods(rpc, () -> store, Runnable::run);
+            cluster = new ClusterClient(id, rpc, metadata, node -> !unreachableNodes.contains(node));
+            queries = new ClientQueries(cluster);
+            ClientMethods.registerMethods(rpc, () -> store, Runnable::run, Runnable::run);
             openStore();
         }
 
@@ -80,6 +83,10 @@ class ClientListTest {
 
         void pruneEntries(long maxEntryBytes) {
             new ClientPruner(store, maxEntryBytes).pruneEntries(queries.createPeerReader(), false, nowMillis);
+        }
+
+        void copyEntries() {
+            new ClientCopier(cluster, store).copyEntries();
         }
 
         int countEntries() {
@@ -135,7 +142,7 @@ class ClientListTest {
     void listsClientThatReconnectsWithoutCompletingCheckpointWithItsNewestState() {
         gateways.get(0).recordClients(getHoursAgo(5), createOffline("ana", getHoursAgo(5)));
         gateways.get(1)
-                .recordClients(nowMillis, createObservation("ana", "device", nowMillis, 0, "waiting_for_client"));
+                .recordClients(nowMillis, createObservation("ana", "ana-device", nowMillis, 0, "waiting_for_client"));
         gateways.forEach(gateway -> gateway.pruneEntries(Long.MAX_VALUE));
 
         assertThat(listClients(0, 10)).singleElement().satisfies(client -> {
@@ -175,16 +182,31 @@ class ClientListTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the gateway that served a client stores its entry.",
-            withExceptions = AssertionError.class)
     void listsOfflineClientOfRemovedGateway() {
         gateways.get(1).recordClients(nowMillis, createOffline("ana", getHoursAgo(5)));
+        gateways.get(1).copyEntries();
 
         metadata.update((view, changes) -> changes.remove(NodeRecord.TABLE.getKey(gateways.get(1).id)))
                 .join();
 
-        assertThat(listClients(0, 10)).extracting(ListedClient::userId).containsExactly("ana");
+        assertThat(listClients(0, 10)).extracting(ListedClient::userId, ListedClient::node).containsExactly(tuple("ana", gateways.get(1).id));
+    }
+
+    @Test
+    void keepsTwoCopiesOfOfflineClientAndCountsOne() {
+        gateways.get(0).recordClients(nowMillis, createOfflineClients(300, 5));
+
+        for (Gateway restarting : gateways) {
+            gateways.forEach(Gateway::copyEntries);
+            gateways.forEach(gateway -> gateway.pruneEntries(Long.MAX_VALUE));
+            unreachableNodes.add(restarting.id);
+            gateways.forEach(Gateway::copyEntries);
+            unreachableNodes.clear();
+        }
+
+        assertThat(gateways.stream().mapToInt(Gateway::countEntries).sum()).isEqualTo(600);
+        assertThat(gateways).extracting(gateway -> gateway.store.countStaleEntries(false, nowMillis)).containsExactly(300L, 0L, 0L);
+        assertThat(listClients(0, 70)).hasSize(300);
     }
 
     @Test
@@ -283,7 +305,7 @@ class ClientListTest {
             for (int userIndex : random.ints(40, 0, 300).distinct().toArray()) {
                 String userId = "user" + userIndex;
                 boolean isSynced = random.nextBoolean();
-                observations.add(createObservation(userId, "device", timeMillis, isSynced ? timeMillis : 0, "offline"));
+                observations.add(createObservation(userId, userId + "-device", timeMillis, isSynced ? timeMillis : 0, "offline"));
                 firstSeenTimes.putIfAbsent(userId, timeMillis);
                 contactTimes.put(userId, timeMillis);
                 if (isSynced) {
@@ -294,6 +316,7 @@ class ClientListTest {
             unreachableNodes.add(gateways.get(random.nextInt(gateways.size())).id);
             gateways.get(random.nextInt(gateways.size())).pruneEntries(Long.MAX_VALUE);
             unreachableNodes.clear();
+            gateway.copyEntries();
             gateways.get(random.nextInt(gateways.size())).restartAfterCrash();
         }
         Map<String, Long> staleTimes = new HashMap<>(firstSeenTimes);
@@ -312,9 +335,6 @@ class ClientListTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An entry's key includes the user, so a device keeps one entry for each of its users.",
-            withExceptions = AssertionError.class)
     void doesNotListCurrentDeviceUnderItsPreviousUser() {
         Gateway gateway = gateways.get(0);
         gateway.recordClients(
@@ -326,9 +346,27 @@ class ClientListTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The list shows a truncated user ID, but the entry can only be found by the whole one.",
-            withExceptions = AssertionError.class)
+    void listsOfflineDeviceOnceUnderItsLastUser() {
+        gateways.get(0).recordClients(nowMillis, createObservation("ana", "shared", getHoursAgo(5), getHoursAgo(5), "offline"));
+        gateways.get(1).recordClients(nowMillis, createObservation("ben", "shared", getHoursAgo(4), getHoursAgo(4), "offline"));
+        gateways.get(1).restartAfterCrash();
+
+        assertThat(listClients(3, 10)).extracting(ListedClient::userId).containsExactly("ben");
+        assertThat(gateways.get(2).queries.listUserClients("ana")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1, current", "constant, 2, current", "constant, 200, offline"})
+    void listsEachUserOfClientIdThatIsNotOneDevice(String clientId, int laterUserCount, String state) {
+        gateways.get(0).recordClients(nowMillis, createObservation("ana", clientId, getHoursAgo(5), getHoursAgo(5), "offline"));
+        gateways.get(1).recordClients(nowMillis, IntStream.range(0, laterUserCount)
+                .mapToObj(index -> createObservation("user" + index, clientId, nowMillis, nowMillis, state))
+                .toArray(ClientObservation[]::new));
+
+        assertThat(listClients(3, 10)).extracting(ListedClient::userId).containsExactly("ana");
+    }
+
+    @Test
     void findsClientByItsListedUserId() {
         Gateway gateway = gateways.get(0);
         gateway.recordClients(nowMillis, createOffline("u".repeat(300), getHoursAgo(5)));
@@ -358,11 +396,11 @@ class ClientListTest {
     }
 
     private static ClientObservation createCurrent(String userId, long timeMillis) {
-        return createObservation(userId, "device", timeMillis, timeMillis, "current");
+        return createObservation(userId, userId + "-device", timeMillis, timeMillis, "current");
     }
 
     private static ClientObservation createOffline(String userId, long timeMillis) {
-        return createObservation(userId, "device", timeMillis, timeMillis, "offline");
+        return createObservation(userId, userId + "-device", timeMillis, timeMillis, "offline");
     }
 
     private static ClientObservation createObservation(

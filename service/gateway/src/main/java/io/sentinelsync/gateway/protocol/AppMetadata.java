@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.protocol;
 
+import io.sentinelsync.core.Texts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -32,6 +33,6 @@ final class AppMetadata {
     }
 
     private static String truncateText(String text) {
-        return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
+        return Texts.truncateText(text, MAX_TEXT_LENGTH);
     }
 }

@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.protocol;
 
+import io.sentinelsync.core.Texts;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -103,7 +104,7 @@ public final class RequestParser {
         }
         String clientId = getField(body, "client_id", JsonNodeType.STRING).asText("");
         return new StreamRequest(
-                Ascii.truncate(clientId, MAX_CLIENT_ID_LENGTH, "..."),
+                Texts.truncateText(clientId, MAX_CLIENT_ID_LENGTH),
                 positions,
                 context,
                 AppMetadata.formatJson(body.path("app_metadata")));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sentinelsync.core.Texts;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeliveryTracker extends ChannelInboundHandlerAdapter {
     private static final int MAX_CLOSE_CAUSE_LENGTH = 300;
-    private static final int OVERHEAD_BYTES = 400;
 
     /** A peer acknowledges a keepalive about every 20 s. */
     private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(30);
@@ -101,15 +101,10 @@ final class DeliveryTracker extends ChannelInboundHandlerAdapter {
 
     synchronized void recordClose(String cause) {
         connection = null;
-        closeCause = Ascii.truncate(cause, MAX_CLOSE_CAUSE_LENGTH, "...");
+        closeCause = Texts.truncateText(cause, MAX_CLOSE_CAUSE_LENGTH);
         if (!isPeerSilent) {
             contactAtMillis = System.currentTimeMillis();
         }
-    }
-
-    synchronized int estimateRetainedBytes() {
-        return OVERHEAD_BYTES
-                + Character.BYTES * (userId.length() + clientId.length() + appMetadata.length() + closeCause.length());
     }
 
     /** Returns the connection's state, or {@code current} if it is closed. */

@@ -10,12 +10,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The trackers of a gateway's open sync streams, and of those that have closed since the last observation. Thread-safe. */
+/** The trackers of a gateway's open sync streams, and the clients that have disconnected since the last observation. Thread-safe. */
 public final class DeliveryTrackers {
     private static final RateLimitedLogger LOG = new RateLimitedLogger(DeliveryTrackers.class);
 
     private final Set<DeliveryTracker> trackers = ConcurrentHashMap.newKeySet();
-    private final AtomicLong closedBytes = new AtomicLong();
+    private final ClosedClients closedClients;
     private final long maxClosedBytes;
 
     /** Null until the first observation. Any stream can lag then, so no checkpoint counts as recent. */
@@ -23,18 +23,14 @@ public final class DeliveryTrackers {
 
     public DeliveryTrackers(long maxClosedBytes) {
         this.maxClosedBytes = maxClosedBytes;
+        closedClients = new ClosedClients(maxClosedBytes);
     }
 
     /** See {@code GatewayService.observeClients}. */
     public void observeClients(Map<StreamId, Long> newLaggingStreams, Consumer<ClientObservation> consumer) {
         laggingStreams = Map.copyOf(newLaggingStreams);
-        for (DeliveryTracker tracker : trackers) {
-            ClientObservation observation = tracker.observeClient();
-            if (observation.state().equals(ClientObservation.OFFLINE)) {
-                removeClosedTracker(tracker);
-            }
-            consumer.accept(observation);
-        }
+        trackers.forEach(tracker -> consumer.accept(tracker.observeClient()));
+        closedClients.takeObservations().forEach(consumer);
     }
 
     /** Returns {@code timeMillis}, or the earlier time up to which the stream of {@code connection} has the source's changes. */
@@ -53,18 +49,14 @@ public final class DeliveryTrackers {
 
     void closeTracker(DeliveryTracker tracker, String cause) {
         tracker.recordClose(cause);
-        if (closedBytes.addAndGet(tracker.estimateRetainedBytes()) > maxClosedBytes) {
-            removeClosedTracker(tracker);
+        // In this order, a concurrent observation finds the client in at least one of the two.
+        boolean isAdded = closedClients.addObservation(tracker.observeClient());
+        trackers.remove(tracker);
+        if (!isAdded) {
             LOG.atWarn()
                     .log(
                             "The list of clients misses closed connections, because they exceed maxClosedBytes={}",
                             maxClosedBytes);
-        }
-    }
-
-    private void removeClosedTracker(DeliveryTracker tracker) {
-        if (trackers.remove(tracker)) {
-            closedBytes.addAndGet(-tracker.estimateRetainedBytes());
         }
     }
 }

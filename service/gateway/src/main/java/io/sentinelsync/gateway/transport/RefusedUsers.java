@@ -1,5 +1,6 @@
 package io.sentinelsync.gateway.transport;
 
+import io.sentinelsync.core.Texts;
 import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -38,6 +39,6 @@ public final class RefusedUsers {
     }
 
     private static String truncateText(String text) {
-        return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
+        return Texts.truncateText(text, MAX_TEXT_LENGTH);
     }
 }
