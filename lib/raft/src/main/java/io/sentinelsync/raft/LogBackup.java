@@ -19,7 +19,7 @@ final class LogBackup {
     private LogBackup() {}
 
     /** The caller must exclude purges. */
-    static IndexRange writeBackup(RatisMember member, Path hostDirectory, Path stateDirectory) throws IOException {
+    static LogIndexRange writeBackup(RatisMember member, Path hostDirectory, Path stateDirectory) throws IOException {
         GroupContext group = member.getGroup();
         LogDirectory source = group.getDirectory();
         var target = new LogDirectory(hostDirectory, group.getGroupId());
@@ -40,7 +40,7 @@ final class LogBackup {
         if (!member.isRunning()) {
             throw new IOException("The member of %s restarted during the backup".formatted(group));
         }
-        return new IndexRange(firstIndex, appliedIndex);
+        return new LogIndexRange(firstIndex, appliedIndex);
     }
 
     /**

@@ -42,7 +42,7 @@ final class LogMaintenance {
         purgesResumeNanos = System.nanoTime() + duration.toNanos();
     }
 
-    synchronized IndexRange writeBackup(RatisMember member, Path hostDirectory, Path stateDirectory)
+    synchronized LogIndexRange writeBackup(RatisMember member, Path hostDirectory, Path stateDirectory)
             throws IOException {
         return LogBackup.writeBackup(member, hostDirectory, stateDirectory);
     }

@@ -190,7 +190,7 @@ final class RatisLog implements ReplicatedLog {
     }
 
     @Override
-    public IndexRange writeBackup(Path hostDirectory, Path stateDirectory) throws IOException {
+    public LogIndexRange writeBackup(Path hostDirectory, Path stateDirectory) throws IOException {
         return maintenance.writeBackup(getRunningMember(), hostDirectory, stateDirectory);
     }
 

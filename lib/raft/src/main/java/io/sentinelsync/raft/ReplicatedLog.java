@@ -128,7 +128,7 @@ public interface ReplicatedLog extends AutoCloseable {
      * @param hostDirectory becomes the directory of a {@link RaftHost}. It must be on the log's file system, for hard links
      * @param stateDirectory receives the files of {@link LogStateMachine#writeRaftSnapshot}
      */
-    IndexRange writeBackup(Path hostDirectory, Path stateDirectory) throws IOException;
+    LogIndexRange writeBackup(Path hostDirectory, Path stateDirectory) throws IOException;
 
     /** Stops this member and keeps its files. Blocks; the state machine gets no call afterwards. */
     @Override

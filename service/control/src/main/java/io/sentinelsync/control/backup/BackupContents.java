@@ -2,7 +2,7 @@ package io.sentinelsync.control.backup;
 
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ShardId;
-import io.sentinelsync.raft.IndexRange;
+import io.sentinelsync.raft.LogIndexRange;
 import io.sentinelsync.storage.ReplicaBackup;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 record BackupContents(List<ReplicaBackup> replicas, List<LogRange> logs) {
     static final BackupContents EMPTY = new BackupContents(List.of(), List.of());
 
-    record LogRange(ShardId shardId, IndexRange indexes) {}
+    record LogRange(ShardId shardId, LogIndexRange indexes) {}
 
     static BackupContents mergeContents(List<BackupContents> parts) {
         return new BackupContents(

@@ -18,7 +18,7 @@ import io.sentinelsync.core.DiskBudget;
 import io.sentinelsync.core.DurableFiles;
 import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.ServiceException;
-import io.sentinelsync.raft.IndexRange;
+import io.sentinelsync.raft.LogIndexRange;
 import io.sentinelsync.raft.RaftHost;
 import io.sentinelsync.replicator.index.RocksIndex;
 import io.sentinelsync.storage.service.StorageService;
@@ -183,7 +183,7 @@ public final class NodeBackup implements AutoCloseable {
         return new BackupContents(List.of(), logs);
     }
 
-    private IndexRange writeLog(long groupId, Path stateDirectory) throws IOException {
+    private LogIndexRange writeLog(long groupId, Path stateDirectory) throws IOException {
         return raftHost.findLog(groupId)
                 .orElseThrow(() -> new IOException("The log of groupId=%x is not open".formatted(groupId)))
                 .writeBackup(resolveTarget(settings.getRaftDirectory()), resolveTarget(stateDirectory));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.control.backup.BackupContents.LogRange;
 import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.ShardId;
-import io.sentinelsync.raft.IndexRange;
+import io.sentinelsync.raft.LogIndexRange;
 import io.sentinelsync.storage.ReplicaBackup;
 import java.util.List;
 import java.util.Set;
@@ -28,8 +28,8 @@ class BackupContentsTest {
                         new ReplicaBackup(SHARD_ID, 150, 150, otherPartitions),
                         new ReplicaBackup(new ShardId(8), 150, 150, Set.of(0))),
                 List.of(
-                        new LogRange(SHARD_ID, new IndexRange(100, 200)),
-                        new LogRange(new ShardId(8), new IndexRange(0, 1000))));
+                        new LogRange(SHARD_ID, new LogIndexRange(100, 200)),
+                        new LogRange(new ShardId(8), new LogIndexRange(0, 1000))));
 
         assertThat(contents.findUnusablePartitions(SHARD_ID)).isEqualTo(isUsable ? List.of() : List.of(0));
     }
