@@ -2,10 +2,9 @@ package io.sentinelsync.gateway;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.sentinelsync.core.Texts;
-import com.google.common.base.Ascii;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.Texts;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;

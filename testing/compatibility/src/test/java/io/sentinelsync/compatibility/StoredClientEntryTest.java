@@ -2,12 +2,12 @@ package io.sentinelsync.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sentinelsync.core.NodeId;
 import io.sentinelsync.control.clients.ClientEntry;
 import io.sentinelsync.control.clients.ClientKey;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.NodeId;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -38,8 +38,12 @@ class StoredClientEntryTest {
         assertThat(ClientEntry.readFrom(new BinaryReader(Bytes.wrap(stored)))).isEqualTo(entry);
 
         ClientEntry copy = entry.toCopy(new NodeId("n1"));
-        StoredSamples.assertLinesUnchanged(COPY_FILE_NAME, List.of(copy.writeTo(new BinaryWriter()).toBytes().toString()));
-        byte[] storedCopy = HexFormat.of().parseHex(StoredSamples.readText(COPY_FILE_NAME).strip());
-        assertThat(ClientEntry.readFrom(new BinaryReader(Bytes.wrap(storedCopy)))).isEqualTo(copy);
+        StoredSamples.assertLinesUnchanged(
+                COPY_FILE_NAME,
+                List.of(copy.writeTo(new BinaryWriter()).toBytes().toString()));
+        byte[] storedCopy =
+                HexFormat.of().parseHex(StoredSamples.readText(COPY_FILE_NAME).strip());
+        assertThat(ClientEntry.readFrom(new BinaryReader(Bytes.wrap(storedCopy))))
+                .isEqualTo(copy);
     }
 }

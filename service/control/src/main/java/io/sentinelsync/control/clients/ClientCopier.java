@@ -54,13 +54,16 @@ final class ClientCopier {
     void copyEntries() {
         MetadataView metadata = cluster.metadata().getView();
         List<NodeRecord> peers = metadata.list(NodeRecord.TABLE).stream()
-                .filter(node -> node.hasRole(Role.GATEWAY) && !node.failed() && !node.id().equals(cluster.nodeId()))
+                .filter(node -> node.hasRole(Role.GATEWAY)
+                        && !node.failed()
+                        && !node.id().equals(cluster.nodeId()))
                 .toList();
         if (peers.isEmpty() || !metadata.isEnabled(FeatureLevel.LEVEL_7)) {
             return;
         }
         List<ClientEntry> entries = store.readEntriesAfter(lastKey, BATCH_SIZE);
-        List<ClientEntry> offline = entries.stream().filter(ClientEntry::isOffline).toList();
+        List<ClientEntry> offline =
+                entries.stream().filter(ClientEntry::isOffline).toList();
         if (!offline.isEmpty()) {
             Map<NodeId, List<ClientEntry>> responses = cluster.callLiveNodes(
                             peers,
@@ -72,9 +75,11 @@ final class ClientCopier {
                 // A gateway that only restarts keeps its copies, and each restart would otherwise add more.
                 return;
             }
-            sendCopies(offline, responses.values().stream().flatMap(List::stream).toList(), peers);
+            sendCopies(
+                    offline, responses.values().stream().flatMap(List::stream).toList(), peers);
         }
-        lastKey = entries.size() < BATCH_SIZE ? null : entries.get(BATCH_SIZE - 1).key();
+        lastKey =
+                entries.size() < BATCH_SIZE ? null : entries.get(BATCH_SIZE - 1).key();
     }
 
     private void sendCopies(List<ClientEntry> entries, List<ClientEntry> peerEntries, List<NodeRecord> peers) {
@@ -82,13 +87,18 @@ final class ClientCopier {
         ListMultimap<NodeRecord, ClientEntry> copies = ArrayListMultimap.create();
         for (ClientEntry entry : entries) {
             if (peerEntriesByKey.get(entry.key()).stream().noneMatch(other -> other.includes(entry))) {
-                copies.put(peers.get(Hashing.consistentHash(entry.key().userKey(), peers.size())), entry.toCopy(cluster.nodeId()));
+                copies.put(
+                        peers.get(Hashing.consistentHash(entry.key().userKey(), peers.size())),
+                        entry.toCopy(cluster.nodeId()));
             }
         }
         // The next scan repeats a call that fails.
         copies.keySet().stream()
                 .map(peer -> cluster.callLiveNodes(
-                        List.of(peer), ClientMethods.WRITE_COPIES, List.copyOf(copies.get(peer)), ClientMethods.CALL_TIMEOUT))
+                        List.of(peer),
+                        ClientMethods.WRITE_COPIES,
+                        List.copyOf(copies.get(peer)),
+                        ClientMethods.CALL_TIMEOUT))
                 .toList()
                 .forEach(CompletableFuture::join);
     }

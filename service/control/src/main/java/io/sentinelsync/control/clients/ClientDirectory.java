@@ -165,7 +165,10 @@ public final class ClientDirectory implements AutoCloseable {
         if (open == null) {
             ClientStore store = ClientStore.open(rocks, directory);
             open = new OpenStore(
-                    store, new ClientRecorder(store, laggingStreams), new ClientPruner(store, MAX_ENTRY_BYTES), new ClientCopier(cluster, store));
+                    store,
+                    new ClientRecorder(store, laggingStreams),
+                    new ClientPruner(store, MAX_ENTRY_BYTES),
+                    new ClientCopier(cluster, store));
             openStore = open;
         }
         return open;

@@ -1,11 +1,12 @@
 package io.sentinelsync.control.clients;
 
-import io.sentinelsync.core.NodeId;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
+
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
+import io.sentinelsync.core.NodeId;
 import io.sentinelsync.gateway.ClientObservation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one gateway knows of one client. The components are those of {@link ClientObservation}, over all its connections.
@@ -28,8 +29,29 @@ public record ClientEntry(
     private static final int FORMAT_VERSION = 1;
     private static final int COPY_FORMAT_VERSION = 2;
 
-    public ClientEntry(ClientKey key, String userId, String clientId, String appMetadata, String ruleSet, long firstSeenAtMillis, long contactAtMillis, long syncedAtMillis, String state, String detail) {
-        this(key, userId, clientId, appMetadata, ruleSet, firstSeenAtMillis, contactAtMillis, syncedAtMillis, state, detail, null);
+    public ClientEntry(
+            ClientKey key,
+            String userId,
+            String clientId,
+            String appMetadata,
+            String ruleSet,
+            long firstSeenAtMillis,
+            long contactAtMillis,
+            long syncedAtMillis,
+            String state,
+            String detail) {
+        this(
+                key,
+                userId,
+                clientId,
+                appMetadata,
+                ruleSet,
+                firstSeenAtMillis,
+                contactAtMillis,
+                syncedAtMillis,
+                state,
+                detail,
+                null);
     }
 
     public static ClientEntry readFrom(BinaryReader reader) {
@@ -64,7 +86,18 @@ public record ClientEntry(
 
     /** Returns the entry that the gateway {@code holder} sends to another. */
     public ClientEntry toCopy(NodeId holder) {
-        return new ClientEntry(key, userId, clientId, appMetadata, ruleSet, firstSeenAtMillis, contactAtMillis, syncedAtMillis, state, detail, requireNonNullElse(origin, holder));
+        return new ClientEntry(
+                key,
+                userId,
+                clientId,
+                appMetadata,
+                ruleSet,
+                firstSeenAtMillis,
+                contactAtMillis,
+                syncedAtMillis,
+                state,
+                detail,
+                requireNonNullElse(origin, holder));
     }
 
     boolean isCurrent() {

@@ -1,13 +1,13 @@
 package io.sentinelsync.control.clients;
 
-import java.util.HexFormat;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import io.sentinelsync.core.Texts;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.stream.ObservedRequest;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Identifies one device of one user by the hashes of their IDs. A user's stored keys are adjacent. */
 public record ClientKey(long userKey, long deviceKey) {
@@ -18,13 +18,16 @@ public record ClientKey(long userKey, long deviceKey) {
     static String truncateUserId(String userId) {
         return userId.length() <= MAX_USER_ID_LENGTH
                 ? userId
-                : Texts.truncateText(userId, MAX_USER_ID_LENGTH) + "#" + HexFormat.of().toHexDigits(ObservedRequest.computeUserKey(userId));
+                : Texts.truncateText(userId, MAX_USER_ID_LENGTH) + "#"
+                        + HexFormat.of().toHexDigits(ObservedRequest.computeUserKey(userId));
     }
 
     /** {@code userId} is a whole ID or a result of {@link #truncateUserId}. */
     static long parseUserKey(String userId) {
         Matcher truncated = TRUNCATED_USER_ID.matcher(userId);
-        return truncated.matches() ? HexFormat.fromHexDigitsToLong(truncated.group(1)) : ObservedRequest.computeUserKey(userId);
+        return truncated.matches()
+                ? HexFormat.fromHexDigitsToLong(truncated.group(1))
+                : ObservedRequest.computeUserKey(userId);
     }
 
     public static ClientKey fromIds(String userId, String clientId) {

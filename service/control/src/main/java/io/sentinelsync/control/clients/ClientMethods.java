@@ -2,14 +2,14 @@ package io.sentinelsync.control.clients;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import java.time.Duration;
-import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 import io.sentinelsync.core.Codec;
+import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.rpc.Rpc;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -65,11 +65,16 @@ final class ClientMethods {
 
     /** {@code store} can throw, which fails the call. {@code writeExecutor} runs on the store's writing thread. */
     static void registerMethods(Rpc rpc, Supplier<ClientStore> store, Executor executor, Executor writeExecutor) {
-        rpc.register(READ_DEVICE_USES, deviceKeys -> supplyAsync(() -> store.get().readDeviceUses(deviceKeys), executor));
-        rpc.register(WRITE_COPIES, copies -> supplyAsync(() -> {
-            ClientCopier.storeCopies(store.get(), copies);
-            return true;
-        }, writeExecutor));
+        rpc.register(
+                READ_DEVICE_USES, deviceKeys -> supplyAsync(() -> store.get().readDeviceUses(deviceKeys), executor));
+        rpc.register(
+                WRITE_COPIES,
+                copies -> supplyAsync(
+                        () -> {
+                            ClientCopier.storeCopies(store.get(), copies);
+                            return true;
+                        },
+                        writeExecutor));
         rpc.register(
                 READ_POSITIONS,
                 range -> supplyAsync(

@@ -1,16 +1,16 @@
 package io.sentinelsync.control.clients;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import static java.util.Objects.requireNonNullElse;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Iterables;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -18,14 +18,11 @@ import io.sentinelsync.cluster.metadata.Role;
 import io.sentinelsync.control.clients.ClientMethods.PositionRange;
 import io.sentinelsync.control.clients.ClientPage.ListedClient;
 import io.sentinelsync.core.Bytes;
-import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.rpc.RpcError;
 import io.sentinelsync.rpc.RpcMethod;
-import io.sentinelsync.stream.ObservedRequest;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,7 +61,8 @@ public final class ClientQueries {
         final List<NodeId> missing = new ArrayList<>();
 
         <Q, R> Map<NodeId, R> callAll(RpcMethod<Q, R> method, Q request) {
-            Map<NodeId, R> responses = cluster.callLiveNodes(List.copyOf(remaining), method, request, ClientMethods.CALL_TIMEOUT)
+            Map<NodeId, R> responses = cluster.callLiveNodes(
+                            List.copyOf(remaining), method, request, ClientMethods.CALL_TIMEOUT)
                     .join();
             remaining.stream()
                     .map(NodeRecord::id)
@@ -107,15 +105,19 @@ public final class ClientQueries {
                     .toList();
             Map<ClientKey, LocatedEntry> entries = mergeEntries(gateways.callAll(
                     ClientMethods.READ_ENTRIES, List.copyOf(Lists.transform(positions, StalePosition::key))));
-            ListMultimap<Long, DeviceUse> deviceUses = readDeviceUses(gateways, positions.stream()
-                    .filter(position -> isListedAt(entries.get(position.key()), position, nowMillis))
-                    .map(position -> position.key().deviceKey())
-                    .distinct()
-                    .toList());
+            ListMultimap<Long, DeviceUse> deviceUses = readDeviceUses(
+                    gateways,
+                    positions.stream()
+                            .filter(position -> isListedAt(entries.get(position.key()), position, nowMillis))
+                            .map(position -> position.key().deviceKey())
+                            .distinct()
+                            .toList());
             for (StalePosition position : positions) {
                 LocatedEntry merged = entries.get(position.key());
-                if (merged != null && isListedAt(merged, position, nowMillis)
-                        && !DeviceUse.hasLaterUser(merged.entry(), deviceUses.get(position.key().deviceKey()))) {
+                if (merged != null
+                        && isListedAt(merged, position, nowMillis)
+                        && !DeviceUse.hasLaterUser(
+                                merged.entry(), deviceUses.get(position.key().deviceKey()))) {
                     if (clients.size() == limit) {
                         return createPage(nowMillis, clients, previous, gateways.missing);
                     }
@@ -138,8 +140,7 @@ public final class ClientQueries {
             return List.of();
         }
         long nowMillis = System.currentTimeMillis();
-        return mergeEntries(
-                        new Gateways().callAll(ClientMethods.READ_USER_ENTRIES, ClientKey.parseUserKey(userId)))
+        return mergeEntries(new Gateways().callAll(ClientMethods.READ_USER_ENTRIES, ClientKey.parseUserKey(userId)))
                 .values()
                 .stream()
                 .filter(merged -> !ClientPruner.isExpired(merged.entry(), nowMillis))
@@ -167,19 +168,24 @@ public final class ClientQueries {
             return ImmutableListMultimap.of();
         }
         return Multimaps.index(
-                Iterables.concat(gateways.callAll(ClientMethods.READ_DEVICE_USES, deviceKeys).values()), use -> use.key().deviceKey());
+                Iterables.concat(gateways.callAll(ClientMethods.READ_DEVICE_USES, deviceKeys)
+                        .values()),
+                use -> use.key().deviceKey());
     }
 
     private static boolean isListedAt(@Nullable LocatedEntry merged, StalePosition position, long nowMillis) {
-        return merged != null && !merged.entry().isCurrent()
+        return merged != null
+                && !merged.entry().isCurrent()
                 && merged.entry().getPosition().equals(position)
                 && !ClientPruner.isExpired(merged.entry(), nowMillis);
     }
 
     private static Map<ClientKey, LocatedEntry> mergeEntries(Map<NodeId, List<ClientEntry>> entriesByNode) {
         Map<ClientKey, LocatedEntry> merged = new HashMap<>();
-        entriesByNode.forEach((node, entries) -> entries.forEach(
-                entry -> merged.merge(entry.key(), new LocatedEntry(requireNonNullElse(entry.origin(), node), entry), LocatedEntry::mergeWith)));
+        entriesByNode.forEach((node, entries) -> entries.forEach(entry -> merged.merge(
+                entry.key(),
+                new LocatedEntry(requireNonNullElse(entry.origin(), node), entry),
+                LocatedEntry::mergeWith)));
         return merged;
     }
 

@@ -1,6 +1,5 @@
 package io.sentinelsync.control.clients;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;

@@ -30,7 +30,9 @@ final class DeviceIndex implements AutoCloseable {
         try (RocksBatch batch = database.createBatch()) {
             removed.forEach(entry -> batch.delete(USES, encodeKey(entry.key())));
             added.forEach(entry -> batch.put(
-                    USES, encodeKey(entry.key()), DeviceUse.fromEntry(entry).writeTo(new BinaryWriter()).toArray()));
+                    USES,
+                    encodeKey(entry.key()),
+                    DeviceUse.fromEntry(entry).writeTo(new BinaryWriter()).toArray()));
             batch.commit();
         }
     }
@@ -42,7 +44,9 @@ final class DeviceIndex implements AutoCloseable {
             for (long deviceKey : deviceKeys) {
                 cursor.seek(Longs.toByteArray(deviceKey));
                 for (int count = 0;
-                        count <= DeviceUse.MAX_USERS_PER_DEVICE && cursor.isValid() && Longs.fromByteArray(cursor.getKey()) == deviceKey;
+                        count <= DeviceUse.MAX_USERS_PER_DEVICE
+                                && cursor.isValid()
+                                && Longs.fromByteArray(cursor.getKey()) == deviceKey;
                         count++) {
                     uses.add(DeviceUse.readFrom(new BinaryReader(Bytes.wrap(cursor.getValue()))));
                     cursor.next();
@@ -59,6 +63,9 @@ final class DeviceIndex implements AutoCloseable {
     }
 
     private static byte[] encodeKey(ClientKey key) {
-        return new BinaryWriter(2 * Long.BYTES).writeLong(key.deviceKey()).writeLong(key.userKey()).toArray();
+        return new BinaryWriter(2 * Long.BYTES)
+                .writeLong(key.deviceKey())
+                .writeLong(key.userKey())
+                .toArray();
     }
 }

@@ -17,7 +17,12 @@ record DeviceUse(ClientKey key, long contactAtMillis, boolean isConnected) {
     static boolean hasLaterUser(ClientEntry entry, List<DeviceUse> uses) {
         boolean isOneDevice = !entry.clientId().isEmpty()
                 && uses.stream().map(DeviceUse::key).distinct().count() <= MAX_USERS_PER_DEVICE
-                && uses.stream().filter(DeviceUse::isConnected).map(DeviceUse::key).distinct().count() <= 1;
+                && uses.stream()
+                                .filter(DeviceUse::isConnected)
+                                .map(DeviceUse::key)
+                                .distinct()
+                                .count()
+                        <= 1;
         return isOneDevice
                 && entry.isOffline()
                 && uses.stream()

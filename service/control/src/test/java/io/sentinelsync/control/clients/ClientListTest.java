@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.FakeMetadata;
 import io.sentinelsync.cluster.metadata.NodeRecord;
@@ -32,8 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three gateways' stores, recorders and pruners behind real RPC. The test supplies the observations and their times. */
 class ClientListTest {
@@ -189,7 +188,9 @@ class ClientListTest {
         metadata.update((view, changes) -> changes.remove(NodeRecord.TABLE.getKey(gateways.get(1).id)))
                 .join();
 
-        assertThat(listClients(0, 10)).extracting(ListedClient::userId, ListedClient::node).containsExactly(tuple("ana", gateways.get(1).id));
+        assertThat(listClients(0, 10))
+                .extracting(ListedClient::userId, ListedClient::node)
+                .containsExactly(tuple("ana", gateways.get(1).id));
     }
 
     @Test
@@ -205,7 +206,9 @@ class ClientListTest {
         }
 
         assertThat(gateways.stream().mapToInt(Gateway::countEntries).sum()).isEqualTo(600);
-        assertThat(gateways).extracting(gateway -> gateway.store.countStaleEntries(false, nowMillis)).containsExactly(300L, 0L, 0L);
+        assertThat(gateways)
+                .extracting(gateway -> gateway.store.countStaleEntries(false, nowMillis))
+                .containsExactly(300L, 0L, 0L);
         assertThat(listClients(0, 70)).hasSize(300);
     }
 
@@ -305,7 +308,8 @@ class ClientListTest {
             for (int userIndex : random.ints(40, 0, 300).distinct().toArray()) {
                 String userId = "user" + userIndex;
                 boolean isSynced = random.nextBoolean();
-                observations.add(createObservation(userId, userId + "-device", timeMillis, isSynced ? timeMillis : 0, "offline"));
+                observations.add(createObservation(
+                        userId, userId + "-device", timeMillis, isSynced ? timeMillis : 0, "offline"));
                 firstSeenTimes.putIfAbsent(userId, timeMillis);
                 contactTimes.put(userId, timeMillis);
                 if (isSynced) {
@@ -347,8 +351,12 @@ class ClientListTest {
 
     @Test
     void listsOfflineDeviceOnceUnderItsLastUser() {
-        gateways.get(0).recordClients(nowMillis, createObservation("ana", "shared", getHoursAgo(5), getHoursAgo(5), "offline"));
-        gateways.get(1).recordClients(nowMillis, createObservation("ben", "shared", getHoursAgo(4), getHoursAgo(4), "offline"));
+        gateways.get(0)
+                .recordClients(
+                        nowMillis, createObservation("ana", "shared", getHoursAgo(5), getHoursAgo(5), "offline"));
+        gateways.get(1)
+                .recordClients(
+                        nowMillis, createObservation("ben", "shared", getHoursAgo(4), getHoursAgo(4), "offline"));
         gateways.get(1).restartAfterCrash();
 
         assertThat(listClients(3, 10)).extracting(ListedClient::userId).containsExactly("ben");
@@ -358,10 +366,16 @@ class ClientListTest {
     @ParameterizedTest
     @CsvSource({"'', 1, current", "constant, 2, current", "constant, 200, offline"})
     void listsEachUserOfClientIdThatIsNotOneDevice(String clientId, int laterUserCount, String state) {
-        gateways.get(0).recordClients(nowMillis, createObservation("ana", clientId, getHoursAgo(5), getHoursAgo(5), "offline"));
-        gateways.get(1).recordClients(nowMillis, IntStream.range(0, laterUserCount)
-                .mapToObj(index -> createObservation("user" + index, clientId, nowMillis, nowMillis, state))
-                .toArray(ClientObservation[]::new));
+        gateways.get(0)
+                .recordClients(
+                        nowMillis, createObservation("ana", clientId, getHoursAgo(5), getHoursAgo(5), "offline"));
+        gateways.get(1)
+                .recordClients(
+                        nowMillis,
+                        IntStream.range(0, laterUserCount)
+                                .mapToObj(index ->
+                                        createObservation("user" + index, clientId, nowMillis, nowMillis, state))
+                                .toArray(ClientObservation[]::new));
 
         assertThat(listClients(3, 10)).extracting(ListedClient::userId).containsExactly("ana");
     }

@@ -1,10 +1,9 @@
 package io.sentinelsync.gateway.protocol;
 
-import io.sentinelsync.core.Texts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Ascii;
+import io.sentinelsync.core.Texts;
 import java.util.Map;
 
 /** Limits a request's {@code app_metadata}. It serves only diagnosis, so no value of it fails a request. */

@@ -1,6 +1,5 @@
 package io.sentinelsync.gateway.protocol;
 
-import io.sentinelsync.core.Texts;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -13,9 +12,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.JsonNodeType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.rules.RequestContext;
 import io.sentinelsync.rules.Subscription;

@@ -48,7 +48,9 @@ final class ClosedClients {
             devicesByUser = new HashMap<>();
             byteCount = 0;
         }
-        return taken.values().stream().flatMap(devices -> devices.values().stream()).toList();
+        return taken.values().stream()
+                .flatMap(devices -> devices.values().stream())
+                .toList();
     }
 
     private static ClientObservation mergeObservations(ClientObservation earlier, ClientObservation later) {

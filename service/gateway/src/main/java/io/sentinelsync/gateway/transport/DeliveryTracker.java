@@ -4,12 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.sentinelsync.core.Texts;
-import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.protocol.StreamRequest;
 import io.sentinelsync.gateway.sync.Session;

@@ -1,10 +1,9 @@
 package io.sentinelsync.gateway.transport;
 
-import io.sentinelsync.core.Texts;
-import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayStatistics.Refusals;
 import java.time.Duration;

@@ -2,7 +2,6 @@ package io.sentinelsync.source.mongo;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.time.Duration;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sentinelsync.core.CollectionNames;
@@ -12,6 +11,7 @@ import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -223,7 +223,8 @@ final class Catalog {
     /** Returns empty if no other client has created the sentinel's collection within {@code timeout}. */
     Optional<Entry> awaitSentinelCollection(Duration timeout) {
         Optional<Entry> entry = Optional.empty();
-        for (Stopwatch wait = Stopwatch.createStarted(); entry.isEmpty() && wait.elapsed().compareTo(timeout) < 0; ) {
+        for (Stopwatch wait = Stopwatch.createStarted();
+                entry.isEmpty() && wait.elapsed().compareTo(timeout) < 0; ) {
             Uninterruptibles.sleepUninterruptibly(CREATE_POLL_INTERVAL);
             entry = findEntry(SentinelStore.COLLECTION);
         }

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SentinelStore;
@@ -13,6 +11,8 @@ import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.source.SourceSettings;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -49,7 +49,8 @@ class SentinelCollectionIT extends MongoSourceFixture {
             assertThat(SourceDialect.refusesRepeatedCreate(session)).isFalse();
             assertThat(catalog.awaitSentinelCollection(Duration.ofMillis(100))).isEmpty();
 
-            CompletableFuture<Optional<Catalog.Entry>> entry = CompletableFuture.supplyAsync(() -> catalog.awaitSentinelCollection(TIMEOUT));
+            CompletableFuture<Optional<Catalog.Entry>> entry =
+                    CompletableFuture.supplyAsync(() -> catalog.awaitSentinelCollection(TIMEOUT));
             server.getClient().getDatabase(database).createCollection(SentinelStore.COLLECTION);
 
             assertThat(entry.join()).isPresent();
