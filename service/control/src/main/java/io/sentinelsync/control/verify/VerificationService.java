@@ -1,5 +1,8 @@
 package io.sentinelsync.control.verify;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sentinelsync.cluster.ClusterClient;
@@ -9,6 +12,7 @@ import io.sentinelsync.core.Buckets;
 import io.sentinelsync.core.DaemonThreads;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.ShardId;
 import io.sentinelsync.rocksdb.RocksResources;
 import io.sentinelsync.rocksdb.RocksStore;
 import io.sentinelsync.rules.SyncRules;
@@ -19,6 +23,7 @@ import io.sentinelsync.stream.feed.Feeds;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -154,9 +159,11 @@ public final class VerificationService implements AutoCloseable {
                 findings.addUnverifiedCopy(nodeId);
             }
         };
+        Map<ShardId, ReplicaVerifier> verifiers =
+                Maps.toMap(stream.listShards(), shardId -> new ReplicaVerifier(cluster, feeds, shardId, listener));
         VerificationWorkers.awaitTasks(workers.submitTasks(
                 IntStream.range(0, Buckets.PARTITION_COUNT).boxed().toList(),
-                partition -> new ReplicaVerifier(cluster, feeds, stream.getShard(partition), listener)
+                partition -> requireNonNull(verifiers.get(stream.getShard(partition)))
                         .verifyPartition(partition)));
     }
 }

@@ -2,6 +2,7 @@ package io.sentinelsync.storage.service;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.sentinelsync.cluster.ClusterClient;
@@ -30,11 +31,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Compares the copies of a stream with each other, page by page. All copies answer for one checkpoint, so concurrent
- * writes and compaction cause no differences. Blocking and interruptible; use an instance once.
+ * writes and compaction cause no differences. Blocking, interruptible and thread-safe; use an instance for one verification.
  */
 public final class ReplicaVerifier {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
@@ -58,8 +59,12 @@ public final class ReplicaVerifier {
     private final ShardId shardId;
     private final Listener listener;
 
-    /** Is kept until a read fails, as after a compaction. For a new checkpoint, each page would wait for the copies' next batch of the log. */
-    private @Nullable ShardReadPoint readPoint;
+    /**
+     * For a new checkpoint, a page waits for the copies' next batch of the log. So pages share one, for a time that is far below the default
+     * {@code compaction_delay}.
+     */
+    private final Supplier<ShardReadPoint> recentReadPoint =
+            Suppliers.memoizeWithExpiration(this::readLatestPoint, Duration.ofSeconds(5));
 
     public ReplicaVerifier(ClusterClient cluster, Feeds feeds, ShardId shardId, Listener listener) {
         this.cluster = cluster;
@@ -104,11 +109,8 @@ public final class ReplicaVerifier {
             Thread.sleep(200L * attempt);
             pages.clear();
             failure = "";
-            if (readPoint == null || attempt > 0) {
-                readPoint = ShardReadPoint.atCheckpoint(
-                        shardId, feeds.readLatestHead(shardId).join());
-            }
-            var request = new ReadRequest<>(readPoint, List.of(cursor), 0);
+            var request =
+                    new ReadRequest<>(attempt == 0 ? recentReadPoint.get() : readLatestPoint(), List.of(cursor), 0);
             var calls = Maps.toMap(
                     getAssignment(cursor.partition()).listNodes().stream()
                             .filter(cluster.liveness()::isAlive)
@@ -135,6 +137,11 @@ public final class ReplicaVerifier {
                             .formatted(cursor.partition(), shardId, failure));
         }
         return pages;
+    }
+
+    private ShardReadPoint readLatestPoint() {
+        return ShardReadPoint.atCheckpoint(
+                shardId, feeds.readLatestHead(shardId).join());
     }
 
     /** Pages that differ can end at different rows; only the range that both cover is compared. */
