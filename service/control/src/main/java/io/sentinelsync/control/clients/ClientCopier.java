@@ -48,6 +48,8 @@ final class ClientCopier {
                             return previous.isOffline() ? previous.mergeWith(copy) : previous.addHistory(copy);
                         })
                         .toList());
+        // A merged entry can supersede the original, which its gateway then deletes.
+        store.flushWrites();
     }
 
     /** Continues the scan of the previous call with one batch. Blocks. */
