@@ -183,7 +183,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         List<String> collections = scope.listScannedCollections();
 
         var cost = new ScanCost();
-        for (String collection : collections) {
+        for (String collection : listScannedCollections(active, scope)) {
             CollectionSize size = estimateSize(collection, scope.after());
             cost.addCollection();
             cost.addDocuments(size.documentCount(), size.sourceBytes());
@@ -217,6 +217,21 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                         scope.createEstimate(false, cost.sourceBytes, preview.getSendBytes()),
                         holdReasons.isEmpty() ? null : RuleSetMessages.formatHold(active.ruleSet(), holdReasons)),
                 next);
+    }
+
+    /**
+     * Returns the collections that the leaders can have to scan. Each compares the new rules with its own revision, which can be any
+     * that {@code active} lists, and so can follow the published one of {@code scope}.
+     */
+    private Set<String> listScannedCollections(StreamRecord active, ChangeScope scope) {
+        Set<String> collections = new TreeSet<>(scope.listScannedCollections());
+        if (active.listRules().size() > 1) {
+            for (StreamRules rules : active.listRules()) {
+                collections.addAll(createScope(active.compileRules(rules, database), scope.after())
+                        .listScannedCollections());
+            }
+        }
+        return collections;
     }
 
     /** Plans a change whose scan of {@code largeCollection} is too large to wait for. */
