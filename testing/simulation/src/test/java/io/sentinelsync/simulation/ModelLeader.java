@@ -262,10 +262,10 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
     }
 
     @Override
-    public void pollStagedCollections(long pollId, Predicate<String> needsRanges) {
+    public void pollStagedCollections(long pollId, Map<String, DocumentKey> keys, Predicate<String> needsRanges) {
         reportStagedPoll(pollId, process.callSource(() -> {
             simulation.beforeStagedPoll.run();
-            CollectionPoll poll = simulation.source.pollCollections(rules.getCursorFilter(), Set.of());
+            CollectionPoll poll = simulation.source.pollCollections(rules.getCursorFilter(), Set.of(), keys);
             return new CollectionPoll(
                     poll.sentinel(),
                     poll.collections(),
@@ -274,7 +274,8 @@ final class ModelLeader extends ProtocolDriver implements AsyncSource {
                             .filter(range -> simulation.defect != Defect.STAGED_SCAN_HAS_NO_RANGES)
                             .toList(),
                     poll.hasSilentChanges(),
-                    poll.postImageTimeout());
+                    poll.postImageTimeout(),
+                    poll.collectionsWithoutKey());
         }));
     }
 

@@ -435,6 +435,10 @@ final class ModelSource {
     }
 
     CollectionPoll pollCollections(CollectionFilter filter, Set<String> knownNames) {
+        return pollCollections(filter, knownNames, Map.of());
+    }
+
+    CollectionPoll pollCollections(CollectionFilter filter, Set<String> knownNames, Map<String, DocumentKey> keys) {
         beforePoll.run();
         Commit state = selectReadState();
         List<PendingRange> ranges = new ArrayList<>();
@@ -452,7 +456,8 @@ final class ModelSource {
                 listCollections(state, filter),
                 ranges,
                 hasSilentChanges,
-                postImageTimeout);
+                postImageTimeout,
+                findCollectionsWithoutKey(state, keys));
     }
 
     CatalogCheck checkCatalog(CollectionFilter filter, Map<String, DocumentKey> keys) {
@@ -461,11 +466,15 @@ final class ModelSource {
         return new CatalogCheck(
                 new CollectionListing(
                         state.sentinel, listCollections(state, filter), hasSilentChanges, postImageTimeout),
-                Set.copyOf(Maps.filterEntries(
-                                keys,
-                                key -> !hidesMissingKeys
-                                        && state.findDocument(key.getKey(), KEYS.indexOf(key.getValue())) == null)
-                        .keySet()));
+                findCollectionsWithoutKey(state, keys));
+    }
+
+    private Set<String> findCollectionsWithoutKey(Commit state, Map<String, DocumentKey> keys) {
+        return Set.copyOf(Maps.filterEntries(
+                        keys,
+                        key -> !hidesMissingKeys
+                                && state.findDocument(key.getKey(), KEYS.indexOf(key.getValue())) == null)
+                .keySet());
     }
 
     private List<CollectionInfo> listCollections(Commit state, CollectionFilter filter) {

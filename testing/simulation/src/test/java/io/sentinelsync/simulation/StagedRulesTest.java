@@ -469,10 +469,6 @@ class StagedRulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "No poll looks up the reference keys of a collection that only the staged rules read, so the switch finds the truncation.",
-            withExceptions = AssertionError.class)
     void scansATruncatedStagedCollectionAgainBeforeTheSwitch() {
         stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
         simulation.truncateCollection(LOGS);
@@ -483,6 +479,21 @@ class StagedRulesTest {
         switchAndConverge();
 
         assertThat(stream.getProgress().resnapshotCount()).isZero();
+    }
+
+    @Test
+    void doesNotRescanAStagedCollectionWhoseReferenceKeysAreDeleted() {
+        stageCompletely(WITH_LOGS, SECOND_LOGS, 0);
+        takeScannedCollections();
+
+        for (int index = 0; index < 3 * MAX_KEY_COUNT; index++) {
+            source.deleteDocument(LOGS, index % MAX_KEY_COUNT);
+            source.putDocument(LOGS, (index + DOCUMENT_COUNT) % MAX_KEY_COUNT, SECOND_OWNER, false);
+            loop.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(takeScannedCollections()).isEmpty();
+        assertThat(stream.isStagingComplete()).isTrue();
     }
 
     @Test

@@ -284,11 +284,11 @@ public final class StreamLeader extends ProtocolDriver implements AutoCloseable 
     }
 
     @Override
-    public void pollStagedCollections(long pollId, Predicate<String> needsRanges) {
+    public void pollStagedCollections(long pollId, Map<String, DocumentKey> keys, Predicate<String> needsRanges) {
         reportStagedPoll(
                 pollId,
                 CompletableFuture.supplyAsync(
-                        () -> source.pollStagedCollections(needsRanges, scans),
+                        () -> source.pollStagedCollections(keys, needsRanges, scans),
                         context.resources().getBlockingPool()));
     }
 

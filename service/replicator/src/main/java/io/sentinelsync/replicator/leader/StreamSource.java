@@ -134,14 +134,26 @@ public final class StreamSource {
     }
 
     CollectionPoll pollCollections(Set<String> knownNames, ScanClient scans) {
-        return createPoll(source.listCollections(filter), collection -> !knownNames.contains(collection), scans);
+        return createPoll(
+                source.listCollections(filter), Set.of(), collection -> !knownNames.contains(collection), scans);
     }
 
-    CollectionPoll pollStagedCollections(Predicate<String> needsRanges, ScanClient scans) {
-        return createPoll(source.listCollections(cursorFilter.withRequired(null)), needsRanges, scans);
+    CollectionPoll pollStagedCollections(
+            Map<String, DocumentKey> keys, Predicate<String> needsRanges, ScanClient scans) {
+        CollectionFilter allCollections = cursorFilter.withRequired(null);
+        CatalogCheck check = keys.isEmpty() ? null : source.checkCatalog(allCollections, keys);
+        // A new leader sends keys until it knows the source. MongoDB needs none, and only a listing enables its
+        // post-images.
+        return check != null && check.listing().hasSilentChanges()
+                ? createPoll(check.listing(), check.collectionsWithoutKey(), needsRanges, scans)
+                : createPoll(source.listCollections(allCollections), Set.of(), needsRanges, scans);
     }
 
-    private CollectionPoll createPoll(CollectionListing listing, Predicate<String> needsRanges, ScanClient scans) {
+    private CollectionPoll createPoll(
+            CollectionListing listing,
+            Set<String> collectionsWithoutKey,
+            Predicate<String> needsRanges,
+            ScanClient scans) {
         List<PendingRange> ranges = new ArrayList<>();
         for (CollectionInfo collection : listing.collections()) {
             if (needsRanges.test(collection.name())) {
@@ -153,6 +165,7 @@ public final class StreamSource {
                 listing.collections(),
                 ranges,
                 listing.hasSilentChanges(),
-                listing.postImageTimeout());
+                listing.postImageTimeout(),
+                collectionsWithoutKey);
     }
 }

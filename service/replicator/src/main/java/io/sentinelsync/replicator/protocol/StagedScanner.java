@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorSettings;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * without events, and re-snapshots that collection.
  *
  * <p>It also takes the events of a collection that only the staged rules read, and records its identity and its {@link
- * ReferenceKey}. The switch hands both to the stream, whose catalog check precedes the first checkpoint with those rows.
+ * ReferenceKey}, which every poll checks. The switch hands both to the stream, whose catalog check precedes the first checkpoint with those rows.
  */
 final class StagedScanner {
     /** A merge ends at a multiple of this size, and blocks the stream's events meanwhile. */
@@ -49,6 +50,9 @@ final class StagedScanner {
 
     /** {@code isFinal} is true if no range was pending when the poll was requested. */
     private record PendingPoll(long id, SentinelId lowWatermark, boolean isFinal) {}
+
+    /** A poll whose lookups are conclusive at {@code barrierIndex}. {@code isFinal} is true if it has also planned no range. */
+    private record RepliedPoll(long barrierIndex, boolean isFinal) {}
 
     private final RevisionLayout layout;
     private final int shardCount;
@@ -66,7 +70,10 @@ final class StagedScanner {
     private final StagedReloadWait reloads;
     private final Map<String, ReferenceKey> referenceKeys = new TreeMap<>();
 
+    private final StagedKeyCheck keyCheck = new StagedKeyCheck();
+
     private long lastPollId;
+    private @Nullable RepliedPoll repliedPoll;
     private @Nullable PendingPoll pendingPoll;
     private OptionalLong nextPollNanos = OptionalLong.empty();
     private long pollBarrierIndex;
@@ -140,6 +147,8 @@ final class StagedScanner {
         }
         if (document.isInsert()) {
             reloads.observeInsert(collection);
+        } else {
+            keyCheck.observeExistingKey(collection, document.indexKey());
         }
         if (document.indexRecord() != null) {
             catalog.markIndexed(collection);
@@ -221,15 +230,21 @@ final class StagedScanner {
                 ? readFailures.findStall(nowNanos)
                 : pollHealth.findStall(nowNanos);
         setProblem(stall != null ? stall : reloads.findReason());
+        finishPollIfDue();
         if (pendingPoll == null
+                && repliedPoll == null
                 && nowNanos - nextPollNanos.orElse(nowNanos) >= 0
                 && pollHealth.isRetryDue(nowNanos)
                 && barriers.isObserved(pollBarrierIndex)) {
             pendingPoll = new PendingPoll(++lastPollId, lastSentinel, ranges.getCount() == 0);
             pollHealth.recordRequest(nowNanos);
             Set<String> knownNames = catalog.getIdentities().keySet();
+            Map<String, Bytes> indexKeys = findReferenceKeys();
+            keyCheck.startLookup(indexKeys);
             effects.pollStagedCollections(
-                    lastPollId, collection -> needsScan(collection) && !knownNames.contains(collection));
+                    lastPollId,
+                    Map.copyOf(Maps.transformValues(indexKeys, IndexKeys::decodeDocumentKey)),
+                    collection -> needsScan(collection) && !knownNames.contains(collection));
         }
     }
 
@@ -271,7 +286,25 @@ final class StagedScanner {
         List<PendingRange> added = catalog.applyPoll(poll, skipped);
         if (!added.isEmpty()) {
             addRanges(added);
-        } else if (request.isFinal() && completedOpId == 0 && !reloads.delayCompletion()) {
+        }
+        keyCheck.recordReply(poll.collectionsWithoutKey());
+        repliedPoll = new RepliedPoll(
+                keyCheck.hasUnseenKeys() ? barriers.requestBarrier() : 0, request.isFinal() && added.isEmpty());
+        finishPollIfDue();
+    }
+
+    private void finishPollIfDue() {
+        RepliedPoll poll = repliedPoll;
+        if (poll == null || !barriers.isObserved(poll.barrierIndex())) {
+            return;
+        }
+        repliedPoll = null;
+        Set<String> truncated = keyCheck.finishLookup();
+        if (!truncated.isEmpty()) {
+            restartScans(catalog.widenScope(truncated));
+        } else if (keyCheck.hasUnseenKeys()) {
+            nextPollNanos = OptionalLong.empty();
+        } else if (poll.isFinal() && completedOpId == 0 && !reloads.delayCompletion()) {
             completedOpId = Math.max(1, sequencer.getLastOpId());
             isChanged = true;
         }
@@ -421,6 +454,19 @@ final class StagedScanner {
                 : null;
     }
 
+    /** Returns the index keys to look up. A collection without an identity awaits a scan, which chooses another key. */
+    private Map<String, Bytes> findReferenceKeys() {
+        Map<String, Bytes> indexKeys = new TreeMap<>();
+        for (String collection : catalog.getIdentities().keySet()) {
+            ReferenceKey referenceKey = layout.isStagedOnly(collection) ? findReferenceKey(collection) : null;
+            Bytes indexKey = referenceKey == null ? null : referenceKey.findIndexKey();
+            if (indexKey != null) {
+                indexKeys.put(collection, indexKey);
+            }
+        }
+        return indexKeys;
+    }
+
     /** Ends the search for a successor of a served collection's key, which must precede the keys that events and chunks add. */
     private @Nullable ReferenceKey resolveReferenceKey(String collection) {
         ReferenceKey referenceKey = monitor.findReferenceKey(collection);
@@ -451,6 +497,8 @@ final class StagedScanner {
 
     private void restartPoll() {
         pendingPoll = null;
+        repliedPoll = null;
+        keyCheck.discardLookups();
         nextPollNanos = OptionalLong.empty();
         pollBarrierIndex = barriers.requestBarrier();
     }

@@ -37,8 +37,11 @@ public interface StreamEffects {
     /** Lists the stream's collections, and splits those that are not in {@code knownNames} into ranges. */
     void pollCollections(long pollId, Set<String> knownNames);
 
-    /** Lists the collections of the served and the staged rules, and splits those that satisfy {@code needsRanges}, on any thread. */
-    void pollStagedCollections(long pollId, Predicate<String> needsRanges);
+    /**
+     * Looks up each collection's key of {@code keys}, lists the collections of the served and the staged rules, and splits those that
+     * satisfy {@code needsRanges}, on any thread.
+     */
+    void pollStagedCollections(long pollId, Map<String, DocumentKey> keys, Predicate<String> needsRanges);
 
     /** Runs {@code probe} on another thread. Only one is in progress at a time, so it has no ID. */
     void probeKeys(KeyProbe probe);
