@@ -47,6 +47,9 @@ final class ModelShardGroup {
     /** Whether the members' disks agree after every restore. Otherwise they do for half of the leaders. */
     boolean membersAlwaysAgree;
 
+    /** Whether a member of every shard is missing, so that no disks can verify a log. */
+    boolean membersNeverAgree;
+
     private final Simulation simulation;
 
     ModelShardGroup(Simulation simulation, ModelRules firstRules, int shardCount) {

@@ -42,7 +42,7 @@ final class ModelSupervisor {
                 sentinel,
                 stream.shardId,
                 () -> stream.isRecoveryUnverified,
-                simulation.loop.drawChance(0.5) || stream.group.membersAlwaysAgree,
+                (simulation.loop.drawChance(0.5) || stream.group.membersAlwaysAgree) && !stream.group.membersNeverAgree,
                 this::readSibling);
     }
 
@@ -64,8 +64,8 @@ final class ModelSupervisor {
         protocol.observeRuleSet(Math.max(lowerBound, recoveryBound.orElse(0)), 0);
         recovery.coordinateShards(protocol);
         StreamHead head = stream.getState().head();
-        protocol.setCheckpointsPaused(
-                recoveryBound.isEmpty() || (recovery.awaitsSiblings(head) && sealedRecord == null));
+        protocol.setCheckpointsPaused(recoveryBound.isEmpty()
+                || (recovery.awaitsSiblings(head, protocol.canPublish(nowNanos)) && sealedRecord == null));
         boolean shouldSuspend = sentinel.findRefusal().isPresent()
                 || (sealedRecord == null && PausedStreams.isPaused(metadata, stream.id));
         // A scenario also suspends leaders, and the next period must not end that.
@@ -73,7 +73,8 @@ final class ModelSupervisor {
             protocol.setSuspension(shouldSuspend ? SUSPENSION : null);
         }
         isSuspended = shouldSuspend;
-        if (recovery.isVerifiedDuringSiblingScan(head, protocol.hasObservedOwnBarrier(), isSuspended)) {
+        if (recovery.isVerifiedDuringSiblingScan(
+                head, protocol.canPublish(nowNanos), protocol.hasObservedOwnBarrier(), isSuspended)) {
             stream.isRecoveryUnverified = false;
         }
         if (sealedRecord == null) {
@@ -87,9 +88,15 @@ final class ModelSupervisor {
     private SimulatedRecovery.SiblingState readSibling(ShardId shardId) {
         ModelStream sibling = stream.group.shards.get(shardId.getIndex());
         StreamHead head = sibling.getState().head();
+        boolean hasLeader = sibling.getLeader() != null && !sibling.getLeader().isCrashed();
+        long nowNanos = simulation.loop.getNanos();
         return new SimulatedRecovery.SiblingState(
-                sibling.getLeader() != null && !sibling.getLeader().isCrashed(),
-                head.hasIncompleteSnapshot() && simulation.defect != Defect.RECOVERY_IGNORES_SIBLING_SCAN,
+                hasLeader,
+                hasLeader
+                        && (sibling.getLeader().protocol.canPublish(nowNanos)
+                                || simulation.defect == Defect.RECOVERY_IGNORES_SIBLING_SCAN),
+                head.hasIncompleteSnapshot(),
+                hasLeader && sibling.getLeader().protocol.getHealth(nowNanos).stall() != null,
                 simulation.defect == Defect.RECOVERY_IGNORES_SIBLING_CHECKPOINT ? 0 : head.checkpointId());
     }
 

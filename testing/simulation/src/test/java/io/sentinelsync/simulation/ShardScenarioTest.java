@@ -3,6 +3,8 @@ package io.sentinelsync.simulation;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.StoredCheckpoints;
 import io.sentinelsync.replicator.protocol.ResourceLimits;
 import io.sentinelsync.sentinel.SentinelDocument;
@@ -21,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that affect the shards of one stream differently. {@link CommonHeadChecker} checks every common checkpoint and answer. */
 @ParameterizedClass(name = "seed={0}")
@@ -563,10 +564,6 @@ class ShardScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A restarted shard whose scan ends first publishes while it is unverified, and deletes the record of the common checkpoint.",
-            withExceptions = AssertionError.class)
     void keepsLastCommonCheckpointIfScansEndAtDifferentTimesAfterRestart() {
         startStream();
         group.membersAlwaysAgree = true;
@@ -586,6 +583,41 @@ class ShardScenarioTest {
         assertThat(getShard(FIRST_OWNER).checkpoints.readRecords(commonId, 1))
                 .extracting(CheckpointRecord::id)
                 .containsExactly(commonId);
+    }
+
+    @Test
+    void keepsLastCommonCheckpointIfAnotherShardIsStalledAfterRestart() {
+        startStream();
+        group.membersAlwaysAgree = true;
+        var diskFull = Reason.of(ReplicatorError.STREAM_STALLED, "The shard has reached its disk quota.");
+        getShard(SECOND_OWNER).getLeader().protocol.setSuspension(diskFull);
+        runWithWrites(Duration.ofSeconds(2));
+        long commonId = group.readHead().orElseThrow().checkpointId();
+
+        List.copyOf(group.shards).forEach(shard -> group.restoreShard(shard, shard.entries.size()));
+        getShard(SECOND_OWNER).getLeader().protocol.setSuspension(diskFull);
+        simulation.runUntil(() -> !getShard(FIRST_OWNER).isRecoveryUnverified);
+        runWithWrites(Duration.ofSeconds(1));
+
+        assertThat(getShard(FIRST_OWNER).checkpoints.readRecords(commonId, 1))
+                .extracting(CheckpointRecord::id)
+                .containsExactly(commonId);
+    }
+
+    @Test
+    void publishesAfterRestartDuringScansIfNoDisksAgree() {
+        startStream();
+        for (ModelStream shard : group.shards) {
+            shard.getLeader().protocol.setScansPaused(true);
+            shard.getLeader().requestResnapshot();
+        }
+        runWithWrites(Duration.ofSeconds(2));
+
+        group.membersNeverAgree = true;
+        List.copyOf(group.shards).forEach(shard -> group.restoreShard(shard, shard.entries.size()));
+        simulation.awaitConvergence();
+
+        assertThat(group.shards).noneMatch(shard -> shard.isRecoveryUnverified);
     }
 
     private void startStream() {

@@ -451,6 +451,15 @@ public final class StreamProtocol {
         return barriers.isObserved(1);
     }
 
+    /** Returns whether the stream has caught up, and would publish unless {@link #setCheckpointsPaused} or a fence prevents it. */
+    public boolean canPublish(long nowNanos) {
+        return hasObservedOwnBarrier()
+                && findStall(nowNanos) == null
+                && !pauseMarker.isSet()
+                && scanner.allowsCheckpoint(nowNanos)
+                && dataLossGate.getDueCheck() == null;
+    }
+
     public DataLossGate getDataLossGate() {
         return dataLossGate;
     }

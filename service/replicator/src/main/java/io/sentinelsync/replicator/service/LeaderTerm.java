@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One term of leadership: it keeps a {@link StreamLeader} running, notifies it of metadata, other streams and
  * the disk, and hands over when the source is unreachable or the disk is low. Only {@link #getHealth}, {@link #getReloadWait},
- * {@link #isReducingBacklog} and {@link #usesSpools} may be called outside the stream's executor.
+ * {@link #canPublish}, {@link #isReducingBacklog} and {@link #usesSpools} may be called outside the stream's executor.
  */
 final class LeaderTerm implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
@@ -88,6 +88,7 @@ final class LeaderTerm implements AutoCloseable {
     private volatile boolean isRepairingLoss;
     private volatile boolean hasObservedBarrier;
     private volatile boolean isSuspended;
+    private volatile boolean canPublish;
     private @Nullable SnapshotEventAuditor eventAuditor;
     private long failedAtIndex;
     private long periodCount;
@@ -125,9 +126,7 @@ final class LeaderTerm implements AutoCloseable {
         storageStalls = new StorageStallDetector(context.settings().stallTimeout(), System.nanoTime());
         recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
         coordination = new ShardCoordination(cluster.metadata(), shardId);
-        var client = new ReplicatorClient(cluster);
-        siblings =
-                new SiblingMonitor(shardId, id -> client.getStatus(id).thenApply(SiblingMonitor.Sibling::fromStatus));
+        siblings = new SiblingMonitor(shardId, this::readSibling);
         diskGuard = new DiskGuard(context, shardId, log);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -140,6 +139,11 @@ final class LeaderTerm implements AutoCloseable {
                 ? StreamHealth.INITIAL.withStall(lastFailure)
                 : current.getHealth();
         return member.correctHealth(health.stall() != null ? health : health.withStall(storageStall));
+    }
+
+    /** See {@link SiblingMonitor.Sibling}. */
+    boolean canPublish() {
+        return leader != null && canPublish;
     }
 
     boolean isReducingBacklog() {
@@ -219,7 +223,7 @@ final class LeaderTerm implements AutoCloseable {
             backlog.recordSample(getHealth(), hasObservedBarrier, current.getDeliveredAtNanos(), System.nanoTime());
             diskGuard.probeMembers();
             SiblingMonitor.Decision decision = siblings.pollDecision(
-                    log.isRecoveryUnverified(), member.getState().head());
+                    log.isRecoveryUnverified(), member.getState().head(), canPublish);
             updateProtocol(current, isViewStale, decision != SiblingMonitor.Decision.PUBLISH);
             verifyRecoveryByDisks(current, decision == SiblingMonitor.Decision.VERIFY_BY_DISKS);
             if (periodCount++ % PERIODS_PER_RULE_SET_PROBE == 0 && ruleSetProbe.isDone()) {
@@ -241,6 +245,15 @@ final class LeaderTerm implements AutoCloseable {
         if (!isViewStale) {
             reportStall();
         }
+    }
+
+    private CompletableFuture<SiblingMonitor.Sibling> readSibling(ShardId siblingId) {
+        return new ReplicatorClient(cluster)
+                .getStatus(siblingId)
+                .thenCompose(status -> status.leader() == null
+                        ? CompletableFuture.completedFuture(SiblingMonitor.Sibling.fromStatus(status, false))
+                        : ReplicatorRpc.probeMember(cluster, status.leader(), siblingId)
+                                .thenApply(probe -> SiblingMonitor.Sibling.fromStatus(status, probe.canPublish())));
     }
 
     private StreamLeader startLeader() {
@@ -314,6 +327,7 @@ final class LeaderTerm implements AutoCloseable {
             if (shouldSeal) {
                 protocol.sealStream(nowNanos);
             }
+            canPublish = protocol.canPublish(nowNanos);
             reloadWait = protocol.findReloadWait();
             isRepairingLoss = protocol.isRepairingLoss();
             requireNonNull(eventAuditor).advanceAudit(protocol.getCommittedProgress());
@@ -376,8 +390,8 @@ final class LeaderTerm implements AutoCloseable {
      * A new checkpoint verifies a recovery whatever happened to the disks. While the stream cannot publish one, it relies
      * on the assumption that most disks are current, so that clients get the last checkpoint (P5).
      */
-    private void verifyRecoveryByDisks(StreamLeader current, boolean isSiblingScanning) {
-        boolean cannotPublish = isSiblingScanning
+    private void verifyRecoveryByDisks(StreamLeader current, boolean isSiblingBlocked) {
+        boolean cannotPublish = isSiblingBlocked
                 || member.getState().head().hasIncompleteSnapshot()
                 || (current.getHealth().stall() != null && System.nanoTime() - startNanos >= RECOVERY_TIMEOUT_NANOS);
         if (cannotPublish

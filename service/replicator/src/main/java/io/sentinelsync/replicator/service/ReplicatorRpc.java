@@ -62,8 +62,17 @@ final class ReplicatorRpc {
 
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
-    /** A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow}. */
-    record MemberProbe(NodeId nodeId, long checkpointId, boolean canLead, boolean isDiskLow) {}
+    /**
+     * A member's last applied checkpoint, and whether its node can lead. Earlier releases omit {@code isDiskLow} and {@code canPublish}.
+     *
+     * @param canPublish see {@link SiblingMonitor.Sibling}; false for a follower
+     */
+    record MemberProbe(
+            NodeId nodeId,
+            long checkpointId,
+            boolean canLead,
+            boolean isDiskLow,
+            @Nullable Boolean canPublish) {}
 
     record RescanRequest(ShardId shardId, String collection, String difference) {}
 
@@ -94,6 +103,10 @@ final class ReplicatorRpc {
                         .filter(member -> cluster.liveness().isAlive(member.id()))
                         .map(member -> cluster.rpc().call(member.address(), method, shardId, TIMEOUT)),
                 isConclusive);
+    }
+
+    static CompletableFuture<MemberProbe> probeMember(ClusterClient cluster, NodeId nodeId, ShardId shardId) {
+        return cluster.callNodeOrSelf(nodeId, PROBE_MEMBER, shardId, TIMEOUT);
     }
 
     static List<Member> listMembers(ClusterClient cluster, ShardId shardId) {

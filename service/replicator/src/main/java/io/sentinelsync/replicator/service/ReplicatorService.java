@@ -169,7 +169,8 @@ public final class ReplicatorService implements AutoCloseable {
                     cluster.nodeId(),
                     checkpointId,
                     member.canLead(),
-                    context.diskBudget().isLow()));
+                    context.diskBudget().isLow(),
+                    member.canPublish()));
         });
     }
 

@@ -1,9 +1,12 @@
 package io.sentinelsync.replicator.service;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.stream.StreamHead;
+import io.sentinelsync.stream.StreamState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,26 +20,40 @@ import org.jspecify.annotations.Nullable;
 final class SiblingMonitor {
     enum Decision {
         PUBLISH,
-        /** No probe has ended yet, or another shard has no leader. */
+        /** No probe has ended yet, another shard has no leader, or one that this log has reached is still catching up. */
         WAIT,
         /**
-         * Another shard is scanning, and this log has reached that shard's last checkpoint. No later checkpoint can have been
+         * Another shard is scanning or stalled, and this log has reached that shard's last checkpoint. No later checkpoint can have been
          * common, so clients have none from a suffix that this log may have lost.
          */
         VERIFY_BY_DISKS
     }
 
-    /** The state of another shard of the stream. */
-    record Sibling(boolean hasLeader, boolean isScanning, long checkpointId) {
-        static Sibling fromStatus(StreamStatus status) {
-            return new Sibling(status.leader() != null, status.snapshot() != null, status.checkpointId());
+    /**
+     * The state of another shard of the stream.
+     *
+     * @param canPublish whether only its own decision can keep it from publishing. No decision changes this value, so two shards never wait for each other
+     */
+    record Sibling(boolean hasLeader, boolean canPublish, boolean isScanning, boolean isStalled, long checkpointId) {
+        /** {@code canPublish} is null for a leader of an earlier release. */
+        static Sibling fromStatus(StreamStatus status, @Nullable Boolean canPublish) {
+            boolean isScanning = status.snapshot() != null;
+            return new Sibling(
+                    status.leader() != null,
+                    requireNonNullElse(canPublish, !isScanning),
+                    isScanning,
+                    status.state() == StreamState.STALLED,
+                    status.checkpointId());
         }
     }
+
+    /** {@code couldPublish} is this shard's own {@link Sibling#canPublish} before it read the {@code siblings}. */
+    private record ProbeResult(List<Sibling> siblings, boolean couldPublish) {}
 
     private final Function<ShardId, CompletableFuture<Sibling>> readSibling;
     private final List<ShardId> siblingIds;
     private CompletableFuture<?> probe = CompletableFuture.allOf();
-    private volatile @Nullable List<Sibling> siblings;
+    private volatile @Nullable ProbeResult lastResult;
 
     SiblingMonitor(ShardId shardId, Function<ShardId, CompletableFuture<Sibling>> readSibling) {
         this.readSibling = readSibling;
@@ -47,21 +64,28 @@ final class SiblingMonitor {
     }
 
     /** Starts a probe unless one is running, and decides from the latest result. A stream with one shard always publishes. */
-    Decision pollDecision(boolean isRecoveryUnverified, StreamHead head) {
-        // A shard that scans waits for no other, because two such shards would wait for each other.
-        if (!isRecoveryUnverified || head.hasIncompleteSnapshot()) {
+    Decision pollDecision(boolean isRecoveryUnverified, StreamHead head, boolean canPublish) {
+        if (!isRecoveryUnverified || siblingIds.isEmpty()) {
             return Decision.PUBLISH;
         }
         if (probe.isDone()) {
-            probe = Futures.collectAll(siblingIds.stream().map(readSibling)).thenAccept(result -> siblings = result);
+            probe = Futures.collectAll(siblingIds.stream().map(readSibling))
+                    .thenAccept(siblings -> lastResult = new ProbeResult(siblings, canPublish));
         }
-        List<Sibling> latest = siblings;
-        if (latest == null || !latest.stream().allMatch(Sibling::hasLeader)) {
+        ProbeResult result = lastResult;
+        if (result == null || !result.siblings().stream().allMatch(Sibling::hasLeader)) {
             return Decision.WAIT;
         }
-        return latest.stream()
-                        .anyMatch(sibling -> sibling.isScanning() && sibling.checkpointId() <= head.checkpointId())
+        List<Sibling> blocked = result.siblings().stream()
+                .filter(sibling -> !sibling.canPublish() && sibling.checkpointId() <= head.checkpointId())
+                .toList();
+        if (blocked.isEmpty()) {
+            return Decision.PUBLISH;
+        }
+        // Shards that stall together, as at a start, must not let each other skip the verification by a new checkpoint.
+        return blocked.stream()
+                        .anyMatch(sibling -> sibling.isScanning() || (sibling.isStalled() && result.couldPublish()))
                 ? Decision.VERIFY_BY_DISKS
-                : Decision.PUBLISH;
+                : Decision.WAIT;
     }
 }

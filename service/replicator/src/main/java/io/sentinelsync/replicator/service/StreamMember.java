@@ -193,6 +193,11 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
     }
 
     /** Blocks. Only a leader that is not stalled answers, because the index of any other member is known to be behind. */
+    boolean canPublish() {
+        LeaderTerm current = term;
+        return current != null && current.canPublish();
+    }
+
     IndexPage readIndexPage(IndexPage.Request request) {
         LeaderTerm current = term;
         if (current == null) {

@@ -17,7 +17,8 @@ import java.util.function.Function;
 /** Gives the simulation the package-private {@link RecoveryFence}, {@link SiblingMonitor}, {@link ShardCoordination} and {@link CheckpointBounds} of one leader. */
 public final class SimulatedRecovery {
     /** What a probe reads from another shard. */
-    public record SiblingState(boolean hasLeader, boolean isScanning, long checkpointId) {}
+    public record SiblingState(
+            boolean hasLeader, boolean canPublish, boolean isScanning, boolean isStalled, long checkpointId) {}
 
     private final Metadata metadata;
     private final ReplicatedLog log;
@@ -43,8 +44,12 @@ public final class SimulatedRecovery {
         });
         siblings = new SiblingMonitor(
                 shardId,
-                readSibling.andThen(state -> CompletableFuture.completedFuture(
-                        new SiblingMonitor.Sibling(state.hasLeader(), state.isScanning(), state.checkpointId()))));
+                readSibling.andThen(state -> CompletableFuture.completedFuture(new SiblingMonitor.Sibling(
+                        state.hasLeader(),
+                        state.canPublish(),
+                        state.isScanning(),
+                        state.isStalled(),
+                        state.checkpointId()))));
         recoveryFence = new RecoveryFence(metadata, sentinel, log, shardId);
         coordination = new ShardCoordination(metadata, shardId);
     }
@@ -53,13 +58,15 @@ public final class SimulatedRecovery {
         coordination.updateProtocol(protocol);
     }
 
-    public boolean awaitsSiblings(StreamHead head) {
-        return siblings.pollDecision(log.isRecoveryUnverified(), head) != SiblingMonitor.Decision.PUBLISH;
+    public boolean awaitsSiblings(StreamHead head, boolean canPublish) {
+        return siblings.pollDecision(log.isRecoveryUnverified(), head, canPublish) != SiblingMonitor.Decision.PUBLISH;
     }
 
-    /** Returns whether the members' disks verify the log because another shard is scanning. */
-    public boolean isVerifiedDuringSiblingScan(StreamHead head, boolean hasObservedBarrier, boolean isSuspended) {
-        return siblings.pollDecision(log.isRecoveryUnverified(), head) == SiblingMonitor.Decision.VERIFY_BY_DISKS
+    /** Returns whether the members' disks verify the log because another shard is scanning or stalled. */
+    public boolean isVerifiedDuringSiblingScan(
+            StreamHead head, boolean canPublish, boolean hasObservedBarrier, boolean isSuspended) {
+        return siblings.pollDecision(log.isRecoveryUnverified(), head, canPublish)
+                        == SiblingMonitor.Decision.VERIFY_BY_DISKS
                 && recoveryFence.allowsProofByDisks(head.checkpointId(), hasObservedBarrier, isSuspended)
                 && log.proveLogComplete().join();
     }
