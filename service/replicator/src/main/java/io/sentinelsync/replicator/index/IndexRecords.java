@@ -47,7 +47,7 @@ public final class IndexRecords {
                 && new BinaryReader(skipHashes(record)).readString().equals(NO_BUCKET);
     }
 
-    /** Returns the value of a disputed record's {@link IndexKeys#toDisputeKey}: a string that is the cause, or empty if the record has no served rows. */
+    /** Returns the value of a disputed record's {@link IndexKeys#toDisputeKey}: a string that is the cause, or empty if the record has no served rows or each version fits alone. */
     public static Bytes encodeDisputeCause(Bytes record) {
         List<Row> rows = decodeWithoutData(record);
         return new BinaryWriter()

@@ -242,15 +242,24 @@ public final class DocumentEvaluator {
     /** If a staged query fails, or the rows of both versions exceed the limits, the document keeps its served rows; see {@link DisputedKeys}. */
     private List<Row> encodeWithStagedRows(
             String collection, Bytes bson, List<BucketRow> servedRows, String subkey, RowCompression rowCompression) {
+        var staged = requireNonNull(staging);
+        String cause = "";
         try {
             List<BucketRow> allRows = new ArrayList<>(servedRows);
-            allRows.addAll(requireNonNull(staging).additions().evaluateDocument(collection, bson));
-            return encodeRows(allRows, subkey, rowCompression);
+            allRows.addAll(staged.additions().evaluateDocument(collection, bson));
+            try {
+                return encodeRows(allRows, subkey, rowCompression);
+            } catch (DocumentRejectedException e) {
+                // The staged rules reject the document only if their own rows exceed the limits too.
+                allRows.removeIf(row -> !staged.layout().stagesBucket(row.bucket()));
+                encodeRows(allRows, subkey, RowCompression.NONE);
+            }
         } catch (DocumentRejectedException e) {
-            List<Row> rows = encodeRows(servedRows, subkey, rowCompression);
-            rows.add(0, IndexRecords.createDisputeRow(formatCause(e)));
-            return rows;
+            cause = formatCause(e);
         }
+        List<Row> rows = encodeRows(servedRows, subkey, rowCompression);
+        rows.add(0, IndexRecords.createDisputeRow(cause));
+        return rows;
     }
 
     private static String formatCause(DocumentRejectedException rejection) {

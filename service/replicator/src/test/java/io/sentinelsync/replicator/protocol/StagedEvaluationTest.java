@@ -20,7 +20,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The served rules fill the buckets {@code retired*} and {@code kept*}, and the staged ones {@code kept*} and {@code added*}. */
 class StagedEvaluationTest {
@@ -37,6 +36,8 @@ class StagedEvaluationTest {
 
         assertThat(document.rows()).extracting(Row::bucket).containsExactly(IndexRecords.NO_BUCKET, "kept0");
         assertThat(IndexRecords.isDisputed(document.indexRecord())).isTrue();
+        assertThat(new BinaryReader(IndexRecords.encodeDisputeCause(document.indexRecord())).readString())
+                .contains("too large");
     }
 
     @Test
@@ -54,9 +55,6 @@ class StagedEvaluationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Rows that exceed the limits only together get the same mark as a rejection by the staged rules.",
-            withExceptions = AssertionError.class)
     void reportsNoRejectionIfEachVersionFitsAlone() {
         EvaluatedDocument document = evaluateDocument(
                 createRows("retired", Bytes.wrap(new byte[15 << 20]), 1),
