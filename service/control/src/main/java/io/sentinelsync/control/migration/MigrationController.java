@@ -145,16 +145,15 @@ public final class MigrationController implements AutoCloseable {
         StreamStatus status =
                 new ReplicatorClient(cluster).getStatuses(stream).join().mergeStatuses();
         StreamStatus.StagingProgress progress = status.staging();
-        if (progress == null || progress.completedOpId() == 0) {
-            return new StagingPlanner.Observation(
-                    progress,
-                    0,
-                    StagingCosts.findDiskShortage(resources.listDisks(), 0).orElse(null));
-        }
         // The record lists only the staging revision once a checkpoint has had it.
-        boolean isReady = isCurrent(status) && stream.listRules().size() == 1;
+        boolean isReady = progress != null
+                && progress.completedOpId() > 0
+                && isCurrent(status)
+                && stream.listRules().size() == 1;
         return new StagingPlanner.Observation(
-                progress, isReady ? feeds.readLatestHead(stream).join().checkpointId() : 0, null);
+                progress,
+                isReady ? feeds.readLatestHead(stream).join().checkpointId() : 0,
+                StagingCosts.findDiskShortage(resources.listDisks(), 0).orElse(null));
     }
 
     private static boolean isCurrent(StreamStatus status) {

@@ -41,11 +41,11 @@ final class StagingPlanner {
         if (progress.failed()) {
             return failDeployment(state, staging, progress.problem());
         }
-        if (progress.completedOpId() == 0) {
+        if (progress.completedOpId() == 0
+                || observed.checkpointId() < progress.completedOpId()
+                || state.getHeldRules() != null) {
+            // The staged buckets grow with the source's writes until the switch.
             return observed.diskShortage() == null ? state : failDeployment(state, staging, observed.diskShortage());
-        }
-        if (observed.checkpointId() < progress.completedOpId() || state.getHeldRules() != null) {
-            return state;
         }
         Optional<List<String>> reasons = staging.acceptsRowLoss() ? Optional.of(List.of()) : holdCheck.apply(state);
         return reasons.map(list -> state.updateHistory(history -> list.isEmpty()

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator's commands and the coordinator's steps around a staged deployment. */
 class StagingCommandTest {
@@ -169,9 +168,6 @@ class StagingCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The disks are checked only until the scan is complete.",
-            withExceptions = AssertionError.class)
     void cancelsAHeldStagingBeforeADiskReachesItsReserve() {
         completeScan(List.of("Rows would be lost."));
 
