@@ -3,7 +3,10 @@ package io.sentinelsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.log.LogEntry;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.stream.Operation;
+import io.sentinelsync.stream.RowKey;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +22,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A collection is dropped and perhaps loaded again, on a source that reports drops and on one that does not. */
 @ParameterizedClass(name = "seed={0}, reportsDrops={1}")
@@ -278,9 +280,6 @@ class ReloadTest extends ScenarioTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After a wait has reached its bound, each further drop keeps the wait off for all collections.",
-            withExceptions = AssertionError.class)
     void waitsForReloadWhileJobKeepsDroppingAnotherCollection() {
         runJobs(true, Duration.ofSeconds(2), 0, new AtomicBoolean(true));
         simulation.runUntil(
@@ -290,6 +289,41 @@ class ReloadTest extends ScenarioTestBase {
         dropCollection(ORDERS);
 
         assertThat(loop.runUntil(() -> findWait() != null, MAX_DROP_DELAY)).isTrue();
+    }
+
+    @Test
+    void keepsRowsDuringReloadWhileJobKeepsDroppingAnotherCollection() {
+        var isRunning = new AtomicBoolean(true);
+        runJobs(true, Duration.ofSeconds(2), 0, isRunning);
+        loop.runFor(MAX_SLOW_DELAY.plusSeconds(20));
+        int entryCount = stream.entries.size();
+
+        dropCollection(ORDERS);
+        loadOrders(0, DOCUMENT_COUNT, FIRST_OWNER);
+        isRunning.set(false);
+        simulation.awaitConvergence();
+
+        assertThat(stream.entries.subList(entryCount, stream.entries.size()))
+                .flatMap(LogEntry::operations)
+                .noneMatch(operation -> operation.kind() == Operation.Kind.REMOVE
+                        && RowKey.decodeTable(operation.rowKey()).equals(ORDERS));
+    }
+
+    /** Each collection is 20 s old at its drop, so the job causes a second wait. */
+    @Test
+    void reachesBoundAtMostTwiceWhileJobDropsOldCollectionsInTurn() {
+        for (int step = 0; step < 100; step++) {
+            if (step >= 10) {
+                dropCollection("job" + step % 10);
+            }
+            putDocuments("job" + step % 10, 0, 1);
+            loop.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(stream.events)
+                .filteredOn(event -> event.hasCode(ReplicatorError.RELOAD_WAIT_ENDED))
+                .hasSizeBetween(1, 2);
+        assertThat(findWait()).isNull();
     }
 
     @Test

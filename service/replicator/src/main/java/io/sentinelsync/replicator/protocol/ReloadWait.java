@@ -37,7 +37,10 @@ final class ReloadWait {
     /** Gateways repeat a request at least once a second, and its answer needs a bump. */
     private static final long MIN_STREAMING_NANOS = MILLISECONDS.toNanos(1500);
 
-    /** After a wait has reached a bound, the next one needs this time without a drop. A job that keeps dropping then delays nobody again. */
+    /**
+     * After a wait has reached a bound, the next one needs this time without a drop, so that a job which keeps dropping delays nobody
+     * again. It suffices that the dropped collection itself has had none, unless such a wait has reached a bound too.
+     */
     private static final long MIN_NANOS_WITHOUT_DROP = SECONDS.toNanos(10);
 
     private static final long NO_BARRIER = Long.MAX_VALUE;
@@ -52,8 +55,19 @@ final class ReloadWait {
     private final BarrierScheduler barriers;
     private final StreamEffects effects;
     private final Map<String, PostponedScan> scans = new TreeMap<>();
+    private final CollectionAges ages = new CollectionAges();
     private ReloadTimer timer;
     private boolean isEnded;
+
+    /** While {@link #isEnded}: whether a collection that had no recent drop may be postponed. */
+    private boolean waitsForOldCollections;
+
+    /** While {@link #isEnded}: whether an operator or a second bound keeps {@link #waitsForOldCollections} false. */
+    private boolean isEndedForAll;
+
+    /** While {@link #isEnded}: the first checkpoint after the last wait. Unlike {@link #recovery}, it outlasts the scans that a job causes. */
+    private @Nullable Recovery firstRecovery;
+
     private boolean isChanged;
     private boolean isLoadReported;
     private boolean hasMissedEvents;
@@ -100,8 +114,10 @@ final class ReloadWait {
             return;
         }
         lastDropNanos = null;
+        boolean isOld = ages.removeCollection(collection) >= MIN_NANOS_WITHOUT_DROP;
+        boolean mayWait = !isEnded || (waitsForOldCollections && isOld) || scans.containsKey(collection);
         // Another shard can have rows of the collection.
-        if (!isEnded && (hasSiblingShards || hasRecords(collection))) {
+        if (mayWait && (hasSiblingShards || hasRecords(collection))) {
             scans.put(collection, new PostponedScan(collection, phase, identity, 0, 0));
             timer.observeActivity();
             isChanged = true;
@@ -151,6 +167,7 @@ final class ReloadWait {
     void observePoll(CollectionPoll poll) {
         Map<String, String> listed = new HashMap<>();
         poll.collections().forEach(collection -> listed.put(collection.name(), collection.identity()));
+        ages.observeListing(listed.keySet());
         // On another source every collection has another identity.
         boolean mayHaveMoved = hasMissedEvents && scans.values().stream().noneMatch(scan -> isListed(scan, listed));
         for (PostponedScan scan : List.copyOf(scans.values())) {
@@ -187,11 +204,18 @@ final class ReloadWait {
         return isReleased;
     }
 
-    /** Releases all collections, and postpones no other until the timer is reset. Returns false if the stream was not waiting. */
+    /** Releases all collections, and postpones no other until the drops have paused. Returns false if the stream was not waiting. */
     boolean endWait(String cause) {
+        return endWait(cause, true);
+    }
+
+    private boolean endWait(String cause, boolean includesOldCollections) {
         if (scans.isEmpty()) {
             return false;
         }
+        isEndedForAll = includesOldCollections;
+        waitsForOldCollections = false;
+        firstRecovery = null;
         effects.recordEvent(Reason.of(
                 ReplicatorError.RELOAD_WAIT_ENDED,
                 "%s The stream scans collections=%s and publishes them as they are.".formatted(cause, scans.keySet())));
@@ -207,7 +231,9 @@ final class ReloadWait {
         if (lastDropNanos == null) {
             lastDropNanos = nowNanos;
         }
+        ages.advanceTime(nowNanos);
         resetTimerIfDue(nowNanos - lastDropNanos, nowNanos);
+        allowOldCollectionsIfDue(nowNanos);
         if (listDroppedCollections().isEmpty()) {
             sampleBarrierIndex = NO_BARRIER;
             timer.stopTimer();
@@ -226,23 +252,44 @@ final class ReloadWait {
         } else if (recovery == null) {
             recovery = new Recovery(sequencer.getLoggedCheckpointId(), nowNanos);
         } else if (nowNanos - recovery.startNanos() >= MIN_STREAMING_NANOS
-                && (!hasSiblingShards || retainedCheckpointId >= recovery.checkpointId())
+                && isCommon(recovery)
                 && (!isEnded || nanosWithoutDrop >= MIN_NANOS_WITHOUT_DROP)) {
-            timer = new ReloadTimer(0, 0);
             isEnded = false;
-            isLoadReported = false;
-            isChanged = true;
+            resetTimer();
         }
+    }
+
+    private void allowOldCollectionsIfDue(long nowNanos) {
+        if (!isEnded || isEndedForAll || !scans.isEmpty() || (waitsForOldCollections && timer.getWaitNanos() == 0)) {
+            firstRecovery = null;
+        } else if (sequencer.getState() == StreamState.STREAMING) {
+            if (firstRecovery == null) {
+                firstRecovery = new Recovery(sequencer.getLoggedCheckpointId(), nowNanos);
+            } else if (nowNanos - firstRecovery.startNanos() >= MIN_NANOS_WITHOUT_DROP && isCommon(firstRecovery)) {
+                waitsForOldCollections = true;
+                resetTimer();
+            }
+        }
+    }
+
+    private boolean isCommon(Recovery candidate) {
+        return !hasSiblingShards || retainedCheckpointId >= candidate.checkpointId();
+    }
+
+    private void resetTimer() {
+        timer = new ReloadTimer(0, 0);
+        isLoadReported = false;
+        isChanged = true;
     }
 
     private boolean evaluateSample(long nowNanos) {
         timer.addSample(nowNanos);
         isChanged = true;
         if (timer.isTooSlow()) {
-            return endWait("The wait for a reload has lasted 30 s with fewer than 1,000 inserts a second.");
+            return endWait("The wait for a reload has lasted 30 s with fewer than 1,000 inserts a second.", isEnded);
         }
         if (timer.getWaitNanos() >= settings.maxReloadWait().toNanos()) {
-            return endWait("The wait for a reload has reached replicator.max_reload_wait.");
+            return endWait("The wait for a reload has reached replicator.max_reload_wait.", isEnded);
         }
         if (timer.isQuiet()) {
             scans.values().removeIf(scan -> scan.phase() != Phase.UNLISTED);
