@@ -88,9 +88,13 @@ public record RulesHold(
                 confirmed);
     }
 
-    /** Returns a confirmed hold that lasts until every user has {@code finalRules}. */
-    public RulesHold withConfirmation(DeployedRules finalRules) {
-        return new RulesHold(restoredGeneration, sentinelGeneration, List.of(finalRules), true);
+    /**
+     * Returns a hold that lasts until every user has {@code finalRules}. It is {@link #confirmed} only from feature level 7 on, because
+     * an earlier release would keep that field when it replaces the hold after a further restore.
+     */
+    public RulesHold withConfirmation(MetadataView metadata, DeployedRules finalRules) {
+        return new RulesHold(
+                restoredGeneration, sentinelGeneration, List.of(finalRules), metadata.isEnabled(FeatureLevel.LEVEL_7));
     }
 
     /** Returns the cause, the effect and the remedy, for an operator. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RuleSetOptions;
+import io.sentinelsync.cluster.metadata.RulesHold;
 import io.sentinelsync.rules.runtime.CompiledRules;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,18 @@ final class OptionChanges {
                 "partialCheckpoints needs feature level 6, but the cluster has level %s. Remedy: upgrade every node, and repeat the command once `status` shows that level.",
                 metadata.getFeatureLevel());
         return new RuleSetOptions(partialCheckpoints);
+    }
+
+    /**
+     * Returns the value that a deployment requests, or null to keep the current one. The first deployment after a restore does not keep
+     * the backup's value, because a lost deployment can have turned partial checkpoints off.
+     */
+    static @Nullable Boolean selectRequestedValue(
+            MetadataView metadata, String ruleSet, @Nullable Boolean partialCheckpoints) {
+        boolean isFromBackup = RulesHold.findActive(metadata, ruleSet)
+                .filter(hold -> hold.deployments().isEmpty())
+                .isPresent();
+        return partialCheckpoints == null && isFromBackup ? Boolean.FALSE : partialCheckpoints;
     }
 
     /** Returns a sentence, unless partial checkpoints are off both before and after the deployment. */

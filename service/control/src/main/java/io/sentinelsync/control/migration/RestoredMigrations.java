@@ -38,7 +38,7 @@ final class RestoredMigrations {
      */
     static Optional<RulesHold> confirmHold(MetadataView metadata, RuleSetState state, RulesHold hold) {
         return findFinalRules(state)
-                .map(hold::withConfirmation)
+                .map(rules -> hold.withConfirmation(metadata, rules))
                 .filter(pending -> pending.refusesClients(metadata, state.getName()));
     }
 

@@ -108,7 +108,7 @@ public final class RuleSets {
             return migrate || manual || migrationSeconds != null || retireAfterSeconds != null;
         }
 
-        DeployRequest withRules(String text) {
+        DeployRequest withRulesAndOptions(String text, @Nullable Boolean newPartialCheckpoints) {
             return new DeployRequest(
                     text,
                     fileName,
@@ -120,7 +120,7 @@ public final class RuleSets {
                     retireAfterSeconds,
                     migrate,
                     shardCount,
-                    partialCheckpoints);
+                    newPartialCheckpoints);
         }
 
         /** Adds the values that the rules file states. Throws if an option contradicts them. */
@@ -231,7 +231,7 @@ public final class RuleSets {
     /** Returns what {@link #deployRules} would do now, and changes nothing. */
     public DeploymentPlan planDeployment(String name, DeployRequest operatorRequest) {
         MetadataView latest = metadata.readLatest().join();
-        DeployRequest request = resolveDatabases(latest, name, operatorRequest);
+        DeployRequest request = resolveRequest(latest, name, operatorRequest);
         CompiledRules rules = compileRequest(name, request);
         RuleSetOptions options = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
         DeploymentPlan plan = methods.planDeployment(latest, name, addStatedPolicy(latest, name, request), rules);
@@ -253,7 +253,7 @@ public final class RuleSets {
     public DeployResult deployRules(
             String name, DeployRequest options, long connectionCount, DeploymentPlan.Method plannedMethod) {
         MetadataView latest = metadata.readLatest().join();
-        DeployRequest request = addStatedPolicy(latest, name, resolveDatabases(latest, name, options));
+        DeployRequest request = addStatedPolicy(latest, name, resolveRequest(latest, name, options));
         RuleSetOptions ruleSetOptions = OptionChanges.selectOptions(latest, name, request.partialCheckpoints());
         DeployResult result = deployRules(latest, name, request, connectionCount, plannedMethod, false, false);
         RuleSetOptions previousOptions = RuleSetOptions.readFrom(latest, name);
@@ -341,16 +341,18 @@ public final class RuleSets {
         return request.withStatedPolicy(stated);
     }
 
-    /** Only an operator's deployment resolves qualifiers. A rollback or a confirmation keeps the stored resolution. */
-    private DeployRequest resolveDatabases(MetadataView metadataView, String name, DeployRequest request) {
+    /** Only an operator's deployment resolves qualifiers and omitted options. A rollback or a confirmation keeps the stored resolution. */
+    private DeployRequest resolveRequest(MetadataView metadataView, String name, DeployRequest request) {
         checkArgument(NAME.matcher(name).matches(), "ruleSet=\"%s\" must match %s.", name, NAME);
-        return request.withRules(OtherDatabases.resolveDatabases(
-                metadataView,
-                name,
-                requireNonNullElse(request.rules(), ""),
-                requireNonNullElse(request.fileName(), name),
-                database,
-                planner));
+        return request.withRulesAndOptions(
+                OtherDatabases.resolveDatabases(
+                        metadataView,
+                        name,
+                        requireNonNullElse(request.rules(), ""),
+                        requireNonNullElse(request.fileName(), name),
+                        database,
+                        planner),
+                OptionChanges.selectRequestedValue(metadataView, name, request.partialCheckpoints()));
     }
 
     private CompiledRules compileRequest(String name, DeployRequest request) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptionChangesTest {
     private static final String RULES = """
@@ -91,11 +90,7 @@ class OptionChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A deployment that ends a hold keeps the backup's options, and its warning names only the audience and the claim.",
-            withExceptions = AssertionError.class)
-    void doesNotKeepPartialCheckpointsOfBackupWithoutWarning() {
+    void doesNotKeepPartialCheckpointsOfBackup() {
         deployRules(RULES, true);
         metadata.update((view, changes) -> RulesHold.holdIfOutdated(view, changes, 9))
                 .join();
@@ -103,8 +98,13 @@ class OptionChangesTest {
 
         DeployResult result = deployRules(RULES.replace("title", "summary"), null);
 
-        assertThat(!isEnabled(metadata) || result.warnings().toString().matches("(?is).*partial.checkpoints.*"))
-                .as("partial checkpoints are off, or named in warnings=%s", result.warnings())
+        assertThat(isEnabled(metadata)).isFalse();
+        assertThat(result.message()).contains("Partial checkpoints are turned off.");
+
+        deployRules(RULES.replace("title", "summary"), true);
+        deployRules(RULES.replace("title", "name"), null);
+        assertThat(isEnabled(metadata))
+                .as("the value that was stated since the restore")
                 .isTrue();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataBackup;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -13,7 +14,6 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
-import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.StreamStatus.StagingProgress;
 import io.sentinelsync.rules.RequestContext;
@@ -151,6 +151,27 @@ class RequestedDeploymentTest {
         deployRules("second");
 
         assertThat(getState().active().rulesText()).contains("second");
+    }
+
+    /** A node of release 0.6 would keep the unknown field when it replaces the hold after a further restore. */
+    @Test
+    void storesNoConfirmedFlagBelowFeatureLevel7() {
+        deployRules("first");
+        deployRules("large");
+        metadata.update((view, changes) -> {
+            changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_6);
+            RulesHold.holdIfOutdated(view, changes, 9);
+        });
+
+        ruleSets.confirmRestore("north");
+
+        assertThat(RulesHold.findActive(metadata.getView(), "north")
+                        .orElseThrow()
+                        .confirmed())
+                .isFalse();
+        runStagingStep(false);
+        metadata.update(getState().updateHistory(history -> history.withPublished(Integer.MAX_VALUE))::writeStep);
+        assertThat(RulesHold.findActive(metadata.getView(), "north")).isEmpty();
     }
 
     @Test
