@@ -21,10 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Has a sample of each metadata record and of each RPC message that feature level 6 declares as a constant. Each must keep its name,
+ * Has a sample of each metadata record and of each RPC message that feature level 6 declares as a constant, and of those that level 7 changes. Each must keep its name,
  * and lose nothing when this release decodes and encodes it. Delete a message's sample once the minimum level has replaced its method.
  */
 class DeclaredFormatsTest {
@@ -32,8 +33,9 @@ class DeclaredFormatsTest {
 
     private record Message(Codec<Object> codec, TypeToken<?> type) {}
 
-    @Test
-    void keepsEveryFieldOfReleasedMetadataRecords() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata-records-6.txt", "metadata-records-7.txt"})
+    void keepsEveryFieldOfReleasedMetadataRecords(String fileName) throws Exception {
         Map<String, Class<?>> typesByKey = new TreeMap<>();
         for (Field field : listConstants(MetadataKey.class)) {
             var key = (MetadataKey<?>) field.get(null);
@@ -50,7 +52,7 @@ class DeclaredFormatsTest {
         }
         StoredSamples.writeLines("metadata-records.txt", lines);
 
-        assertThat(readSamples("metadata-records-6.txt")).isNotEmpty().allSatisfy((key, json) -> {
+        assertThat(readSamples(fileName)).isNotEmpty().allSatisfy((key, json) -> {
             assertThat(typesByKey.keySet()).contains(key);
             Bytes released = Bytes.fromUtf8(json);
             assertFieldsKept(
@@ -58,8 +60,9 @@ class DeclaredFormatsTest {
         });
     }
 
-    @Test
-    void keepsEveryFieldOfReleasedMessages() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"rpc-messages-6.txt", "rpc-messages-7.txt"})
+    void keepsEveryFieldOfReleasedMessages(String fileName) throws Exception {
         Map<String, Message> messagesByName = new TreeMap<>();
         for (Field field : listConstants(RpcMethod.class)) {
             @SuppressWarnings("unchecked") // Each codec receives only samples of its type argument.
@@ -80,7 +83,7 @@ class DeclaredFormatsTest {
         }
         StoredSamples.writeLines("rpc-messages.txt", lines);
 
-        assertThat(readSamples("rpc-messages-6.txt")).isNotEmpty().allSatisfy((name, hex) -> {
+        assertThat(readSamples(fileName)).isNotEmpty().allSatisfy((name, hex) -> {
             assertThat(messagesByName.keySet()).contains(name);
             Codec<Object> codec = messagesByName.get(name).codec();
             Bytes released = Bytes.wrap(HexFormat.of().parseHex(hex));

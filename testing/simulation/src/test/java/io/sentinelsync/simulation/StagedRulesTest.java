@@ -498,8 +498,7 @@ class StagedRulesTest {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "Rejections in a collection that no client is served count for the stream, and above 1,000 they force a migration.",
+            value = "Status counts the rejections in a collection that no client is served yet.",
             withExceptions = AssertionError.class)
     void countsNoRejectionInACollectionThatOnlyTheStagedRulesRead() {
         stageCompletely(WITH_LOGS, SECOND_LOGS, SECOND_OWNER);

@@ -242,13 +242,16 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         ChangeScope scope = createScope(
                 active.compileRules(active.getLatestRules(), database), active.compileRules(next, database));
         var change = new StagedChange(scope.before().getPlan(), scope.after().getPlan());
-        Optional<String> obstacle = findStagingObstacle(active, status).or(change::findObstacle);
+        RevisionLayout layout = RevisionLayout.fromRules(scope.before(), scope.after());
+        List<String> sharedCollections =
+                scope.collections().stream().filter(layout::sharesCollection).toList();
+        Optional<String> obstacle =
+                findStagingObstacle(active, status, sharedCollections).or(change::findObstacle);
         if (obstacle.isPresent()) {
             return decideMigration(
                     "The scan of collection=%s is too large for a change in place. It cannot be staged, because %s."
                             .formatted(largeCollection, obstacle.get()));
         }
-        RevisionLayout layout = RevisionLayout.fromRules(scope.before(), scope.after());
         List<String> collections = scope.collections().stream()
                 .filter(collection -> layout.needsScan(collection, active.shardCount()))
                 .toList();
@@ -278,7 +281,9 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                 next);
     }
 
-    private Optional<String> findStagingObstacle(StreamRecord active, StreamStatus status) {
+    /** The switch reads the rejected documents of {@code sharedCollections} again, and no others. */
+    private Optional<String> findStagingObstacle(
+            StreamRecord active, StreamStatus status, List<String> sharedCollections) {
         MetadataView metadata = cluster.metadata().getView();
         if (!metadata.isEnabled(FeatureLevel.LEVEL_6)) {
             return Optional.of("nodes of release 0.5.0 cannot stage rules");
@@ -286,9 +291,15 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         if (RulesHold.findActive(metadata, active.ruleSet()).isPresent()) {
             return Optional.of("the rule set is held after a restore");
         }
-        return status.rejectedDocumentCount() > DisputedKeys.MAX_COUNT
-                ? Optional.of("the switch would have to read rejectedDocumentCount=%d documents again"
-                        .formatted(status.rejectedDocumentCount()))
+        long rejectedCount = status.rejectedDocumentCount();
+        if (rejectedCount > DisputedKeys.MAX_COUNT && metadata.isEnabled(FeatureLevel.LEVEL_7)) {
+            rejectedCount = new ReplicatorClient(cluster)
+                    .countRejections(active.id(), sharedCollections)
+                    .join();
+        }
+        return rejectedCount > DisputedKeys.MAX_COUNT
+                ? Optional.of("the switch could have to read over %d rejected documents of collections=%s again"
+                        .formatted(DisputedKeys.MAX_COUNT, sharedCollections))
                 : Optional.empty();
     }
 

@@ -6,6 +6,7 @@ import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.index.IndexReader;
 import io.sentinelsync.source.DocumentKey;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,6 +41,15 @@ public final class DisputedKeys {
         return IndexKeys.listCollections(appliedIndex).stream()
                 .filter(layout::sharesCollection)
                 .mapToInt(collection -> listKeys(index, collection).size())
+                .sum();
+    }
+
+    /** Returns the number of rejected documents in {@code collections}, or more than {@link #MAX_COUNT}. */
+    public static int countRejections(IndexReader appliedIndex, Collection<String> collections) {
+        var index = new IndexOverlay(appliedIndex);
+        return collections.stream()
+                .mapToInt(collection ->
+                        readPage(index, collection, IndexKeys::toRejectionKey).size())
                 .sum();
     }
 

@@ -176,6 +176,18 @@ public final class ReplicatorClient {
                                 .orElse(null)));
     }
 
+    /** Returns the number of rejected documents in {@code collections}, or more than {@code DisputedKeys.MAX_COUNT}. Needs feature level 7. */
+    public CompletableFuture<Integer> countRejections(StreamId streamId, List<String> collections) {
+        return callShards(
+                        listShards(streamId),
+                        shardId -> callLeader(
+                                shardId,
+                                ReplicatorRpc.COUNT_REJECTIONS,
+                                new ReplicatorRpc.RejectionQuery(shardId, collections),
+                                ROW_COUNT_TIMEOUT))
+                .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
+    }
+
     private static Map<OutputTable, Long> sumCounts(Stream<ReplicatorRpc.RowCount> counts) {
         return counts.collect(
                 Collectors.toMap(ReplicatorRpc.RowCount::table, ReplicatorRpc.RowCount::count, Long::sum));

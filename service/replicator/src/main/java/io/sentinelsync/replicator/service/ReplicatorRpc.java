@@ -60,6 +60,13 @@ final class ReplicatorRpc {
     static final RpcMethod<ShardId, StagedShard> INSPECT_STAGED_ROWS = new RpcMethod<>(
             "replicator.inspectStagedRows", TrafficClass.BULK, STREAM_ID, Codec.ofJson(StagedShard.class));
 
+    /** See {@code DisputedKeys.countRejections}. Needs feature level 7. */
+    static final RpcMethod<RejectionQuery, Integer> COUNT_REJECTIONS = new RpcMethod<>(
+            "replicator.countRejections",
+            TrafficClass.BULK,
+            Codec.ofJson(RejectionQuery.class),
+            Codec.ofJson(Integer.class));
+
     private static final Duration TIMEOUT = FailureTimeouts.scaleMillis(2000);
 
     /**
@@ -75,6 +82,8 @@ final class ReplicatorRpc {
             @Nullable Boolean canPublish) {}
 
     record RescanRequest(ShardId shardId, String collection, String difference) {}
+
+    record RejectionQuery(ShardId shardId, List<String> collections) {}
 
     record RowCount(OutputTable table, long count) {
         static RowCount[] fromMap(Map<OutputTable, Long> counts) {

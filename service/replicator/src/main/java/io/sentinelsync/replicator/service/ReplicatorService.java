@@ -154,6 +154,11 @@ public final class ReplicatorService implements AutoCloseable {
                         () -> getMember(shardId).inspectStagedRows(),
                         context.resources().getBlockingPool()));
         rpc.register(
+                ReplicatorRpc.COUNT_REJECTIONS,
+                query -> CompletableFuture.supplyAsync(
+                        () -> getMember(query.shardId()).countRejections(query.collections()),
+                        context.resources().getBlockingPool()));
+        rpc.register(
                 ReplicatorRpc.READ_INDEX_PAGE,
                 request -> CompletableFuture.supplyAsync(
                         () -> getMember(request.shardId()).readIndexPage(request),

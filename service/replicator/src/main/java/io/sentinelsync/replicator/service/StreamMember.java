@@ -180,6 +180,10 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 DisputedKeys.findServedDocument(index).orElse(null));
     }
 
+    int countRejections(List<String> collections) {
+        return DisputedKeys.countRejections(index, collections);
+    }
+
     /** Returns the layouts of all revisions whose served rows the index can have. Throws unless this member leads. */
     private List<RevisionLayout> listLayouts() {
         if (term == null) {

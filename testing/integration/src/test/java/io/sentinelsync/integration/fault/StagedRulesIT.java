@@ -17,6 +17,7 @@ import io.sentinelsync.simulator.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -174,6 +175,40 @@ class StagedRulesIT extends FaultClusterFixture {
                         .operationCount())
                 .as("operations after adding a sync stream without subscribers")
                 .isEqualTo(before.operationCount());
+    }
+
+    @Test
+    void stagesARollbackThatMeetsTheSwitch() {
+        startDeployment(formatRules(NOTES, SITES), Map.of());
+        // The switch lasts for a few milliseconds, so this loop does not pause.
+        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!cluster.getAdmin()
+                .sendRequest("GET", "/admin/streams/" + RULE_SET, null)
+                .path("rulesText")
+                .asText()
+                .contains("sites")) {
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("nanoseconds left for the switch")
+                    .isPositive();
+        }
+
+        JsonNode result = cluster.getAdmin()
+                .sendRequest("POST", "/admin/rule-sets/" + RULE_SET + "/migration", Map.of("action", "rollback"));
+
+        assertThat(result.path("message").asText()).contains("Started to stage");
+    }
+
+    @Test
+    void migratesOnlyForRejectionsInACollectionThatTheSwitchReadsAgain() throws IOException {
+        String rejectingSites = SITES.replace("name AS", "json_extract(name, '$.a') AS");
+        waitForVersion(startDeployment(formatRules(NOTES, rejectingSites), Map.of("acceptRowLoss", true)));
+        assertThat(waitForState("streaming").path("rejectedDocumentCount").asInt())
+                .isGreaterThan(1000);
+
+        assertThat(runOnCluster("rules deploy --dry-run " + writeRules(NOTES, rejectingSites, PARTS)))
+                .contains("Plan: staged");
+        assertThat(runOnCluster("rules deploy --dry-run " + writeRules(NOTES, SITES)))
+                .contains("Plan: migration", "rejected documents of collections=[sites]");
     }
 
     @Test
