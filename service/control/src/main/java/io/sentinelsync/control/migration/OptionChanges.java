@@ -35,7 +35,10 @@ final class OptionChanges {
         boolean isFromBackup = RulesHold.findActive(metadata, ruleSet)
                 .filter(hold -> hold.deployments().isEmpty())
                 .isPresent();
-        return partialCheckpoints == null && isFromBackup ? Boolean.FALSE : partialCheckpoints;
+        if (partialCheckpoints == null && isFromBackup) {
+            return false;
+        }
+        return partialCheckpoints;
     }
 
     /** Returns a sentence, unless partial checkpoints are off both before and after the deployment. */
