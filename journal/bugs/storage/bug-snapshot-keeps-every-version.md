@@ -10,4 +10,4 @@
   but a gateway that missed the snapshot's start reads at its head's last operation, and would have lacked rows.
 - **Tests.** `BucketStoreTest.deletesVersionsBetweenCheckpointsDuringEachSnapshot`, `StoreMaintenanceTest`, and `BucketStoreModelTest` with long snapshots, copies and crashes. The first and the last fail if the sweep also deletes below the span.
 - **Cost.** A snapshot that lasts longer than `compaction_delay`, also a first one, reads a bucket's index again whenever it has grown by half, in two transactions or more. That was not measured at a large size.
-- **Open.** While one stream shard scans or stalls, the others publish checkpoints of their own, and still keep every version.
+- **Later.** The other shards of a stream [got their own bounds](../storage/bug-other-shards-keep-every-version.md).

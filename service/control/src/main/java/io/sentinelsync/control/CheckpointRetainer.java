@@ -1,5 +1,6 @@
 package io.sentinelsync.control;
 
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
@@ -71,8 +72,19 @@ public final class CheckpointRetainer implements AutoCloseable {
     private CompletableFuture<MetadataView> storeCheckpoint(CommonHead head) {
         return metadata.update((latest, changes) -> {
             if (latest.get(StreamRecord.TABLE.getKey(head.streamId())).isPresent()) {
-                RetainedCheckpoint.readFrom(latest, head.streamId()).raiseTo(head.checkpointId(), changes);
+                RetainedCheckpoint.readFrom(latest, head.streamId())
+                        .raiseTo(
+                                head.checkpointId(),
+                                latest.isEnabled(FeatureLevel.LEVEL_7) ? findSkippedOpId(head) : 0,
+                                changes);
             }
         });
+    }
+
+    /** A scan ends with a checkpoint at a later barrier. Returns 0 unless another shard publishes meanwhile. */
+    private static long findSkippedOpId(CommonHead head) {
+        boolean isSkipping = head.shardHeads().stream()
+                .anyMatch(shard -> shard.hasIncompleteSnapshot() && shard.checkpointId() == head.checkpointId());
+        return isSkipping && head.getHighestCheckpointId() > head.checkpointId() ? head.getHighestCheckpointId() : 0;
     }
 }

@@ -7,7 +7,9 @@ import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.stream.CommonHead;
+import io.sentinelsync.stream.LogPosition;
 import io.sentinelsync.stream.RulesRevisions;
+import io.sentinelsync.stream.StreamHead;
 import io.sentinelsync.stream.StreamState;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +60,40 @@ class CheckpointRetainerTest {
                 .join();
         completeRead(streamId, 20);
         assertThat(metadata.getView().list(RetainedCheckpoint.TABLE)).isEmpty();
+    }
+
+    @Test
+    void storesSkippedCheckpointsOnlyWhileTheShardThatIsBehindScans() {
+        StreamId streamId = addStream(1, 2);
+
+        assertThat(observeShards(streamId, StreamState.STREAMING, 20, 50))
+                .isEqualTo(new RetainedCheckpoint(streamId, 20));
+        assertThat(observeShards(streamId, StreamState.RESNAPSHOTTING, 20, 60))
+                .isEqualTo(new RetainedCheckpoint(streamId, 20, 60));
+        assertThat(observeShards(streamId, StreamState.RESNAPSHOTTING, 20, 70))
+                .isEqualTo(new RetainedCheckpoint(streamId, 20, 70));
+        assertThat(observeShards(streamId, StreamState.STREAMING, 80, 90))
+                .isEqualTo(new RetainedCheckpoint(streamId, 80));
+    }
+
+    /** The second shard is streaming, and ahead of the first. */
+    private RetainedCheckpoint observeShards(
+            StreamId streamId, StreamState firstState, long firstCheckpointId, long secondCheckpointId) {
+        retainer.raiseCheckpoints();
+        reads.remove(streamId)
+                .complete(CommonHead.fromShards(
+                        streamId,
+                        firstCheckpointId,
+                        0,
+                        List.of(
+                                new StreamHead(LogPosition.START, firstCheckpointId, firstCheckpointId, 0, firstState),
+                                new StreamHead(
+                                        LogPosition.START,
+                                        secondCheckpointId,
+                                        secondCheckpointId,
+                                        0,
+                                        StreamState.STREAMING))));
+        return RetainedCheckpoint.readFrom(metadata.getView(), streamId);
     }
 
     private StreamId addStream(long value, int shardCount) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.PausedStreams;
+import io.sentinelsync.cluster.metadata.RetainedCheckpoint;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.core.FailureTimeouts;
@@ -77,6 +78,7 @@ final class LeaderTerm implements AutoCloseable {
     private final RecoveryFence recoveryFence;
     private final ShardCoordination coordination;
     private final SiblingMonitor siblings;
+    private final SiblingStallGuard siblingStalls;
     private final PauseDetector pauses = new PauseDetector(startNanos);
     private final BacklogTracker backlog = new BacklogTracker(startNanos);
     private final Future<?> supervision;
@@ -127,6 +129,7 @@ final class LeaderTerm implements AutoCloseable {
         recoveryFence = new RecoveryFence(cluster.metadata(), context.sentinel(), log, shardId);
         coordination = new ShardCoordination(cluster.metadata(), shardId);
         siblings = new SiblingMonitor(shardId, this::readSibling);
+        siblingStalls = new SiblingStallGuard(siblings::readSiblings);
         diskGuard = new DiskGuard(context, shardId, log);
         supervision =
                 PeriodicTasks.scheduleTask(executor, this::superviseLeader, 0, SUPERVISION_PERIOD_MILLIS, MILLISECONDS);
@@ -297,6 +300,10 @@ final class LeaderTerm implements AutoCloseable {
         }
         // A seal must not wait for storage that has lost every copy.
         Reason retentionStall = isSealRequested ? null : member.findRetentionStall(log);
+        boolean isSiblingStalled = siblingStalls.pollPause(
+                member.getState().head(),
+                RetainedCheckpoint.readFrom(metadata, stream.id()).checkpointId(),
+                System.nanoTime());
         OptionalLong recoveryLowerBoundId = recoveryFence.findLowerBoundId(hasObservedBarrier);
         current.callProtocol((protocol, nowNanos) -> {
             protocol.observeRuleSet(Math.max(lowerBound, recoveryLowerBoundId.orElse(0)), 0);
@@ -323,7 +330,7 @@ final class LeaderTerm implements AutoCloseable {
             // Keep reading once a seal is requested. Sealing can wait for a scan, so a pause for storage that has
             // lost every copy would never end.
             protocol.setScansPaused(areScansPaused && !isSealRequested);
-            protocol.setChangesPaused(storageLag.pausesChanges() && !isSealRequested);
+            protocol.setChangesPaused((storageLag.pausesChanges() || isSiblingStalled) && !isSealRequested);
             if (shouldSeal) {
                 protocol.sealStream(nowNanos);
             }

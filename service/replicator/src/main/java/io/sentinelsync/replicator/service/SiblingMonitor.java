@@ -63,14 +63,17 @@ final class SiblingMonitor {
                 .toList();
     }
 
+    CompletableFuture<List<Sibling>> readSiblings() {
+        return Futures.collectAll(siblingIds.stream().map(readSibling));
+    }
+
     /** Starts a probe unless one is running, and decides from the latest result. A stream with one shard always publishes. */
     Decision pollDecision(boolean isRecoveryUnverified, StreamHead head, boolean canPublish) {
         if (!isRecoveryUnverified || siblingIds.isEmpty()) {
             return Decision.PUBLISH;
         }
         if (probe.isDone()) {
-            probe = Futures.collectAll(siblingIds.stream().map(readSibling))
-                    .thenAccept(siblings -> lastResult = new ProbeResult(siblings, canPublish));
+            probe = readSiblings().thenAccept(siblings -> lastResult = new ProbeResult(siblings, canPublish));
         }
         ProbeResult result = lastResult;
         if (result == null || !result.siblings().stream().allMatch(Sibling::hasLeader)) {

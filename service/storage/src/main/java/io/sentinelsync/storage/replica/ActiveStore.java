@@ -17,6 +17,7 @@ import io.sentinelsync.storage.engine.BucketStore;
 import io.sentinelsync.storage.engine.CompactionBounds;
 import io.sentinelsync.storage.engine.PartitionSets;
 import io.sentinelsync.storage.engine.PartitionState;
+import io.sentinelsync.storage.engine.SnapshotSpan;
 import io.sentinelsync.storage.engine.StoreView;
 import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.placement.ResumeFloor;
@@ -131,12 +132,10 @@ final class ActiveStore {
         if (floorUpdate.isDone() && floor.exposesUncheckedHistory(metadata, store.getHead())) {
             floorUpdate = raiseFloor(store.getHead());
         }
+        RetainedCheckpoint retained = RetainedCheckpoint.readFrom(metadata, shardId.getStreamId());
+        maintenance.setSkippedCheckpoints(new SnapshotSpan(retained.checkpointId(), retained.skippedOpId()));
         maintenance.startDueTasks(
-                floor.checkpointId(),
-                shardId.getCount() == 1
-                        ? Long.MAX_VALUE
-                        : RetainedCheckpoint.readFrom(metadata, shardId.getStreamId())
-                                .checkpointId());
+                floor.checkpointId(), shardId.getCount() == 1 ? Long.MAX_VALUE : retained.checkpointId());
     }
 
     private BitSet selectOwnPartitions(BitSet partitions) {

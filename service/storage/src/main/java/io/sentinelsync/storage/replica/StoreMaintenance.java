@@ -64,6 +64,7 @@ final class StoreMaintenance {
     private long uncompactedOperationCount;
     private int droppedPartitionCount;
     private boolean sweepsSnapshotSpans;
+    private SnapshotSpan skippedCheckpoints = SnapshotSpan.NONE;
     private volatile CompactionBounds bounds = CompactionBounds.NONE;
 
     StoreMaintenance(ReplicaEnvironment environment, BucketStore store, Consumer<Throwable> onFailure) {
@@ -93,6 +94,11 @@ final class StoreMaintenance {
     /** Needs feature level 7. */
     void enableSpanSweeps() {
         sweepsSnapshotSpans = true;
+    }
+
+    /** Reports the part of the log that the snapshot of another stream shard has skipped, so that it has no common checkpoint. */
+    void setSkippedCheckpoints(SnapshotSpan span) {
+        skippedCheckpoints = span;
     }
 
     long getFlushedIndex() {
@@ -227,9 +233,19 @@ final class StoreMaintenance {
         bounds = new CompactionBounds(
                 horizonTimeline.findTrailingCheckpoint(monotonicMillis),
                 Math.max(requestedFloorOpId, resumeTimeline.findTrailingCheckpoint(wallClockMillis)),
-                sweepsSnapshotSpans && head.hasIncompleteSnapshot()
-                        ? new SnapshotSpan(
-                                head.checkpointId(), operationTimeline.findTrailingCheckpoint(monotonicMillis))
+                sweepsSnapshotSpans
+                        ? selectSpan(head, operationTimeline.findTrailingCheckpoint(monotonicMillis))
                         : SnapshotSpan.NONE);
+    }
+
+    private SnapshotSpan selectSpan(StreamHead head, long trailingOpId) {
+        if (skippedCheckpoints.throughOpId() > skippedCheckpoints.afterOpId()) {
+            // This shard's own snapshot extends that part, unless it has a later checkpoint.
+            boolean skipsAll = head.hasIncompleteSnapshot() && head.checkpointId() <= skippedCheckpoints.throughOpId();
+            return new SnapshotSpan(
+                    skippedCheckpoints.afterOpId(),
+                    skipsAll ? trailingOpId : Math.min(trailingOpId, skippedCheckpoints.throughOpId()));
+        }
+        return head.hasIncompleteSnapshot() ? new SnapshotSpan(head.checkpointId(), trailingOpId) : SnapshotSpan.NONE;
     }
 }

@@ -404,8 +404,10 @@ class BucketStoreTest {
         assertThat(syncClient(client)).isEmpty();
     }
 
-    @Test
-    void deletesVersionsBetweenCheckpointsDuringEachSnapshot() {
+    /** A stream shard publishes checkpoints of its own while another one scans. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesVersionsBetweenCheckpointsDuringEachSnapshot(boolean isOtherShardScanning) {
         int rowCount = 100;
         long checkpointId = publishRows(rowCount);
         var compactor = new Compactor(store);
@@ -415,7 +417,7 @@ class BucketStoreTest {
             for (int version = 0; version < 50; version++) {
                 IntStream.range(0, rowCount).forEach(rowId -> model.putRow(BUCKET, rowId, 10));
                 model.removeRow(BUCKET, version);
-                store.applyEntry(model.commitEntry(false));
+                store.applyEntry(model.commitEntry(isOtherShardScanning));
                 bounds = new CompactionBounds(
                         checkpointId,
                         0,

@@ -107,6 +107,14 @@ class StoreMaintenanceTest {
                 assertThat(applyEntry.apply(false))
                         .isEqualTo(new SnapshotSpan(
                                 model.getHead().checkpointId(), model.getHead().lastOpId()));
+
+                long commonId = model.getHead().checkpointId();
+                assertThat(applyEntry.apply(true)).isEqualTo(SnapshotSpan.NONE);
+                var skipped = new SnapshotSpan(commonId, model.getHead().checkpointId());
+                maintenance.setSkippedCheckpoints(skipped);
+                assertThat(applyEntry.apply(true))
+                        .as("the span while another shard scans")
+                        .isEqualTo(skipped);
             } finally {
                 awaitBackgroundTasks(environment);
             }
