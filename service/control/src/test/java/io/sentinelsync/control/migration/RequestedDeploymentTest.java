@@ -14,6 +14,7 @@ import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.control.migration.RuleSets.DeployRequest;
+import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.StreamStatus.StagingProgress;
 import io.sentinelsync.rules.RequestContext;
