@@ -9,8 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides how new rules replace those of a stream. Methods block. */
 public interface DeploymentPlanner {
-    /** {@code rules} is the stream's next revision, and is null unless the plan is a change in place or a staged one. */
-    record Decision(DeploymentPlan plan, @Nullable StreamRules rules) {
+    /**
+     * How a deployment proceeds.
+     *
+     * @param rules the stream's next revision; null unless the plan is a change in place or a staged one
+     * @param isFallback whether the plan is a migration only because a stall or a failure has prevented the planning
+     */
+    record Decision(DeploymentPlan plan, @Nullable StreamRules rules, boolean isFallback) {
+        Decision(DeploymentPlan plan, @Nullable StreamRules rules) {
+            this(plan, rules, false);
+        }
+
         /** Returns this decision as the action {@code confirm} takes it. The plan of a staged change is held only for its estimate of the disks. */
         Decision withConfirmation() {
             return plan.method() == DeploymentPlan.Method.STAGED

@@ -306,6 +306,13 @@ public final class RuleSets {
                                                 planned.plan().method(),
                                                 planned.plan().reason()));
             }
+            if (isRollback && planned.isFallback()) {
+                // A rollback prints no plan, so it must not send everything to every client because of an outage.
+                throw initial.get()
+                        .createConflict(
+                                "was not rolled back. %s Remedy: fix that cause and repeat the command, or add --migrate-over to roll back with a migration."
+                                        .formatted(planned.plan().reason()));
+            }
             Decision decision = isConfirmation ? planned.withConfirmation() : planned;
             if (decision.rules() != null) {
                 return changeInPlace(initial.get(), policy, decision, warnings, request, isRollback);

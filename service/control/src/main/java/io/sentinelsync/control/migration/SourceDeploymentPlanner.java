@@ -116,8 +116,9 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
             } catch (ServiceException | CompletionException e) {
                 if (SourceException.hasKind(e, SourceException.Kind.MISCONFIGURED)
                         || System.nanoTime() - deadlineNanos >= 0) {
-                    return decideMigration("A change in place cannot be planned: "
-                            + ServiceException.from(e).getMessage());
+                    String reason = "A change in place cannot be planned: "
+                            + ServiceException.from(e).getMessage();
+                    return new Decision(decideMigration(reason).plan(), null, true);
                 }
                 Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
             }
@@ -168,7 +169,11 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         }
         var replicator = new ReplicatorClient(cluster);
         StreamStatus status = replicator.getStatuses(active).join().mergeStatuses();
-        if (status.state() == StreamState.STALLED) {
+        // A paused stream applies the change when it resumes. After a restore, nobody would be served until then.
+        boolean canAwaitResume = status.reasonCode().equals(ReplicatorError.STREAM_PAUSED.name())
+                && RulesHold.findActive(cluster.metadata().getView(), active.ruleSet())
+                        .isEmpty();
+        if (status.state() == StreamState.STALLED && !canAwaitResume) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
         }
         if (status.checkpointId() == 0) {

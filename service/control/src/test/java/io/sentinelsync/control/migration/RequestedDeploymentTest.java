@@ -32,8 +32,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RequestedDeploymentTest {
     private final FakeMetadata metadata = new FakeMetadata();
     private final List<RequestContext> users = new ArrayList<>();
+    private final ScriptedPlanner planner = new ScriptedPlanner();
     private final RuleSets ruleSets =
-            new RuleSets(metadata, (code, streamId, message) -> {}, name -> users, new ScriptedPlanner(), "app");
+            new RuleSets(metadata, (code, streamId, message) -> {}, name -> users, planner, "app");
 
     @Test
     void refusesWriteThatOpensRulesWithoutACommand() {
@@ -88,6 +89,21 @@ class RequestedDeploymentTest {
 
         assertThatThrownBy(() -> applyAction("rollback", null)).hasMessageContaining("Remedy");
         assertThat(RequestedDeployment.fromState(getState()).rules().text()).contains("large");
+    }
+
+    @Test
+    void rollsBackWithAMigrationDuringAnOutageOnlyOnRequest() {
+        deployRules("first");
+        deployRules("second");
+        RuleSetState before = getState();
+        planner.isSourceDown = true;
+
+        assertThatThrownBy(() -> applyAction("rollback", null))
+                .hasMessageContainingAll("The source is down.", "--migrate-over");
+        assertThat(getState()).isEqualTo(before);
+
+        applyAction("rollback", 10.0);
+        assertThat(getState().candidate().stream().rulesText()).contains("first");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.Map;
 final class ScriptedPlanner implements DeploymentPlanner {
     final List<String> checkedDatabases = new ArrayList<>();
     boolean canStage = true;
+    boolean isSourceDown;
 
     @Override
     public void checkOtherDatabase(String otherDatabase) {
@@ -21,6 +22,9 @@ final class ScriptedPlanner implements DeploymentPlanner {
 
     @Override
     public Decision planChange(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
+        if (isSourceDown) {
+            return new Decision(new DeploymentPlan(Method.MIGRATION, "The source is down.", null, null), null, true);
+        }
         StreamRules latest = active.getLatestRules();
         boolean isStaged = rulesText.contains("large");
         if (isStaged && !canStage) {

@@ -118,7 +118,6 @@ class NodeConditionsTest {
                         && condition.message().contains("\"ana\" with opId=7"));
     }
 
-
     @Test
     void reportsFailedLoginUnlessNodeIsAlreadyRefused() {
         assertThat(listConditions("ready", Map.of("sourceLoginFailure", "Wrong password.")))
@@ -126,7 +125,8 @@ class NodeConditionsTest {
                 .asString()
                 .startsWith("CRITICAL SOURCE_REFUSED")
                 .contains("new connection", "Wrong password.");
-        assertThat(listConditions("ready", Map.of("sourceLoginFailure", "Wrong password.", "sourceRefusal", "Refused.")))
+        assertThat(listConditions(
+                        "ready", Map.of("sourceLoginFailure", "Wrong password.", "sourceRefusal", "Refused.")))
                 .singleElement()
                 .asString()
                 .contains("does not use the source");

@@ -212,6 +212,22 @@ class StagedRulesIT extends FaultClusterFixture {
     }
 
     @Test
+    void rollsBackAPausedStreamWithoutAMigration() throws IOException {
+        waitForVersion(startDeployment(formatRules(NOTES, SITES), Map.of()));
+        JsonNode before = waitForState("streaming");
+        runOnCluster("stream pause " + RULE_SET);
+        try {
+            waitForState("stalled");
+            assertThat(runOnCluster("rules migrate rollback")).contains("Started to stage");
+        } finally {
+            runOnCluster("stream resume " + RULE_SET);
+        }
+
+        waitForVersion(before.path("version").asInt() + 1);
+        assertThat(waitForState("streaming").path("id")).isEqualTo(before.path("id"));
+    }
+
+    @Test
     void plansThatAMigrationSendsUnchangedTablesAgain() throws IOException {
         assertThat(runOnCluster("rules deploy --dry-run --migrate " + writeRules(NOTES, SITES)))
                 .contains("Plan: migration", "Tables unchanged, which clients download again: notes")
