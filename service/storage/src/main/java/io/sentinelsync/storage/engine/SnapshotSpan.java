@@ -4,7 +4,7 @@ import io.sentinelsync.core.BinaryReader;
 import io.sentinelsync.core.BinaryWriter;
 
 /**
- * Operations that were logged during an incomplete snapshot. A sweep deletes each PUT of the span that another of its operations
+ * Operations that were logged during an incomplete snapshot of any shard of the stream. A sweep deletes each PUT of the span that another of its operations
  * supersedes. A checkpoint rarely lies between them, and the bucket can be neither read nor swept at one that does.
  *
  * @param afterOpId the last checkpoint before the snapshot, or 0
