@@ -740,6 +740,44 @@ class ShardedSourceIT {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "MongoDB scans from the lowest to the highest ID; see journal/bugs/source/bug-lookup-scans-clustered-collection.md",
+            withExceptions = AssertionError.class)
+    void looksUpInsertedIdsWithoutScanningClusteredCollection() {
+        orders.drop();
+        cluster.getApplication()
+                .getDatabase(database)
+                .runCommand(
+                        BsonDocument.parse(
+                                "{create: 'orders', clusteredIndex: {key: {_id: 1}, unique: true}, changeStreamPreAndPostImages: {enabled: true}}"));
+        cluster.shardCollection(database, "orders", "region");
+        orders.insertMany(IntStream.range(1, 10_000)
+                .mapToObj(id -> parseOrder("{_id: %d, region: 0}", id))
+                .toList());
+        try (ChangeCursor cursor = openCursorAtSentinel();
+                ClientSession session = cluster.getApplication().startSession()) {
+            long initialCount = countExaminedDocuments();
+
+            session.withTransaction(() -> orders.insertMany(
+                    session, List.of(parseOrder("{_id: 0, region: 0}"), parseOrder("{_id: 10000, region: 0}"))));
+            fetchThroughNewBump(cursor);
+
+            assertThat(countExaminedDocuments() - initialCount).isLessThan(5000);
+        }
+    }
+
+    private static long countExaminedDocuments() {
+        return cluster.getMembers("shard0").stream()
+                .mapToLong(member -> member.runAdminCommand("{serverStatus: 1}")
+                        .getDocument("metrics")
+                        .getDocument("queryExecutor")
+                        .getNumber("scannedObjects")
+                        .longValue())
+                .sum();
+    }
+
+    @Test
     void requestsNoScanIfIdIsInsertedAgainUnderItsShardKey() {
         try (ChangeCursor cursor = openCursorAtSentinel()) {
             for (String document : List.of("{_id: 1, region: 1}", "{_id: 2}")) {
