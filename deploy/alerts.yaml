@@ -23,15 +23,25 @@ groups:
     for: 15s
     labels: {severity: critical}
     annotations: {summary: No gateway accepts clients}
+  - alert: NoClientConnected
+    # The nodes cannot see their load balancer. A fleet does not go offline within two minutes by itself, but fewer than ten clients can.
+    expr: >-
+      sum(sentinelsync_gateway_connections) == 0
+      and on () (sum(sentinelsync_gateway_connections offset 2m) >= 10 or ALERTS{alertname="NoClientConnected"})
+    for: 1m
+    labels: {severity: critical}
+    annotations: {summary: "All clients have disconnected, and none has returned"}
   - alert: StreamStalled
-    expr: max by (rule_set, stream) (sentinelsync_replicator_stalled) > 0
+    expr: >-
+      max by (rule_set, stream) (sentinelsync_replicator_stalled) > 0
+      unless on (stream) max by (stream) (sentinelsync_server_routed_percent) == 0
     for: 15s
     labels: {severity: critical}
     annotations: {summary: A stream publishes no checkpoints}
   - alert: StreamWithoutLeader
     # Only a leader exports its shard's series, so a stream that has the series of every shard has all its leaders.
     expr: >-
-      max by (stream) (sentinelsync_server_condition{code="STREAM_WITHOUT_LEADER"}) > 0
+      max by (stream) (sentinelsync_server_condition{code="STREAM_WITHOUT_LEADER", level="critical"}) > 0
       unless on (stream) (sentinelsync_replicator_stalled unless on (stream) (
         count by (stream) (count by (stream, shard) (sentinelsync_replicator_stalled)) < max by (stream) (sentinelsync_replicator_shards)))
     for: 15s
@@ -40,18 +50,24 @@ groups:
   - alert: StreamResnapshotting
     # Only the leader exports the counter, so it is compared across nodes and across the time without a leader.
     expr: >-
-      max by (rule_set, stream) (sentinelsync_replicator_resnapshotting) > 0
+      (max by (rule_set, stream) (sentinelsync_replicator_resnapshotting) > 0
       or max by (rule_set, stream) (
         max by (rule_set, stream, shard) (max_over_time(sentinelsync_replicator_resnapshots_total[5m])) > (
           max by (rule_set, stream, shard) (max_over_time(sentinelsync_replicator_resnapshots_total[1d] offset 5m))
-          or min by (rule_set, stream, shard) (min_over_time(sentinelsync_replicator_resnapshots_total[5m]))))
+          or min by (rule_set, stream, shard) (min_over_time(sentinelsync_replicator_resnapshots_total[5m])))))
+      unless on (stream) max by (stream) (last_over_time(sentinelsync_server_routed_percent[5m])) == 0
     for: 0s
     labels: {severity: critical}
     annotations: {summary: A stream lost its position and scans the source again}
+  - alert: UnusedStreamFailing
+    expr: max by (code, stream) (sentinelsync_server_condition{code=~"STREAM_STALLED|STREAM_WITHOUT_LEADER|STREAM_RESNAPSHOTTING", level="warning"}) > 0
+    for: 1m
+    labels: {severity: warning}
+    annotations: {summary: "A stream that serves nobody is stalled, has no leader or re-snapshots"}
   - alert: StreamPositionExpiring
     expr: max by (stream) (sentinelsync_server_condition{code="STREAM_POSITION_EXPIRING"}) > 0
     for: 15s
-    labels: {severity: critical}
+    labels: {severity: warning}
     annotations: {summary: A stream that is behind must re-snapshot within 15 minutes}
   - alert: StreamBypassesSpools
     expr: max by (stream) (sentinelsync_server_condition{code="STREAM_BYPASSES_SPOOLS"}) > 0
@@ -69,9 +85,11 @@ groups:
     labels: {severity: warning}
     annotations: {summary: "A spool does not answer, has failed, lags or holds the only copy of some events"}
   - alert: StreamLagging
-    expr: max by (rule_set, stream) (sentinelsync_replicator_lag_seconds) > 2
+    expr: >-
+      max by (rule_set, stream) (sentinelsync_replicator_lag_seconds) > 2
+      and on (stream) sentinelsync_server_condition{code="STREAM_LAGGING", level="critical"} > 0
     for: 30s
-    labels: {severity: warning}
+    labels: {severity: critical}
     annotations: {summary: A stream is behind the source}
   - alert: SlowConfirmations
     expr: >-
@@ -117,7 +135,10 @@ groups:
     labels: {severity: warning}
     annotations: {summary: Some users have more buckets than a connection can hold}
   - alert: DiskNearlyFull
-    expr: max by (node) (sentinelsync_server_condition{code="DISK_NEARLY_FULL"}) > 0
+    # A node that its full disk has stopped reports nothing, so the alert holds while that node is unreachable.
+    expr: >-
+      max by (node) (sentinelsync_server_condition{code="DISK_NEARLY_FULL"}) > 0
+      or (max by (node) (ALERTS{alertname="DiskNearlyFull"}) and on (node) sentinelsync_server_condition{code="NODE_UNREACHABLE"} > 0)
     for: 5m
     labels: {severity: warning}
     annotations: {summary: A data disk is nearly full}

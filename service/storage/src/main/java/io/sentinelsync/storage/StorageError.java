@@ -10,10 +10,10 @@ public enum StorageError implements ErrorCode {
     STORAGE_UNAVAILABLE,
     /** One replica lacks the partition, has not reached the read point or is overloaded. Another can answer. */
     REPLICA_UNAVAILABLE,
-    /** A replica was damaged, diverged or fell behind the purged log, and is rebuilt from the log or from peers. */
+    /** Event: a replica was damaged, diverged or fell behind the purged log, and is rebuilt from the log or from peers. */
     REPLICA_DISCARDED,
-    /** Partitions were assigned to other nodes. */
+    /** Event: partitions were assigned to other nodes. */
     PARTITIONS_REASSIGNED,
-    /** Every copy of a partition of a stream is lost. */
+    /** Event: every copy of a partition of a stream is lost. */
     PARTITION_LOST
 }

@@ -72,6 +72,32 @@ class DocumentationTest {
                 .isSubsetOf(findMatches(HEADING, readProse(REPOSITORY.resolve("docs/runbook.md"))));
     }
 
+    @Test
+    void alertOnConditionHasItsLevel() throws IOException {
+        String reference = Files.readString(REPOSITORY.resolve("docs/reference/error-codes.md"));
+        List<String> checkedCodes = new ArrayList<>();
+        for (String alert :
+                Splitter.on("- alert: ").split(Files.readString(REPOSITORY.resolve("deploy/alerts.yaml")))) {
+            for (String codes : findMatches(Pattern.compile("server_condition\\{code=~?\"([\\w|]+)\""), alert)) {
+                String severity =
+                        findMatches(Pattern.compile("severity: (\\w+)"), alert).get(0);
+                List<String> selectedLevels = findMatches(Pattern.compile("level=\"(\\w+)\""), alert);
+                for (String code : Splitter.on('|').split(codes)) {
+                    String row = findMatches(Pattern.compile("(?m)^\\| `%s` \\|(.*)".formatted(code)), reference)
+                            .get(0);
+                    List<String> levels =
+                            findMatches(Pattern.compile("\\b(critical|warning|info)\\b"), row.toLowerCase(Locale.ROOT));
+                    assertThat(levels).as(code).contains(severity);
+                    assertThat(selectedLevels.isEmpty() ? levels : selectedLevels)
+                            .as(code)
+                            .containsOnly(severity);
+                    checkedCodes.add(code);
+                }
+            }
+        }
+        assertThat(checkedCodes).contains("STREAM_LAGGING", "STREAM_POSITION_EXPIRING");
+    }
+
     private static boolean hasTarget(Path directory, String link) throws IOException {
         List<String> parts = Splitter.on('#').splitToList(link);
         Path target = directory.resolve(parts.get(0));

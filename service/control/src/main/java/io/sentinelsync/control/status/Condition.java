@@ -112,7 +112,8 @@ public record Condition(
         SLOW_CONFIRMATIONS,
         /**
          * Critical: one client error averages 1 failure a second (status 429 or 5xx) or 10 a second (other statuses).
-         * The average covers 10 s and omits the worst interval. See docs/runbook.md#tabletsrefused.
+         * The average covers 10 s and omits the worst interval, {@code BUCKET_RESOLUTION_FAILED} and a user's retries at
+         * a per-user limit. See docs/runbook.md#tabletsrefused.
          */
         REQUESTS_FAILING,
         /**

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.EventLog;
 import io.sentinelsync.cluster.metadata.NodeRecord;
+import io.sentinelsync.control.status.ClusterStatus.StreamView;
 import io.sentinelsync.core.PeriodicTasks;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +28,7 @@ public final class HealthMonitor implements AutoCloseable {
     private final StatusCollector collector;
     private final ConditionTracker tracker;
     private final MultiGauge gauge;
+    private final MultiGauge routingGauge;
     private final ScheduledExecutorService executor =
             Executors.newScheduledThreadPool(2, new DefaultThreadFactory("health", true));
 
@@ -37,6 +39,9 @@ public final class HealthMonitor implements AutoCloseable {
         gauge = MultiGauge.builder("sentinelsync.server.condition")
                 .description(
                         "1 for each current condition of the status. Three nodes each report those of the whole cluster")
+                .register(meters);
+        routingGauge = MultiGauge.builder("sentinelsync.server.routed.percent")
+                .description("The share of its rule set's users that is routed to a stream, from the same three nodes")
                 .register(meters);
         for (Runnable task : List.<Runnable>of(this::evaluateConditions, collector::refreshLoadArchive)) {
             PeriodicTasks.scheduleTask(
@@ -52,9 +57,15 @@ public final class HealthMonitor implements AutoCloseable {
     private void evaluateConditions() {
         long rank = countLowerLiveNodes();
         boolean publishesMetric = rank < METRIC_PUBLISHER_COUNT;
-        List<Condition> conditions = publishesMetric || tracker.hasOpenConditions()
-                ? collector.collectStatus(null).conditions()
-                : List.of();
+        ClusterStatus status = publishesMetric || tracker.hasOpenConditions() ? collector.collectStatus(null) : null;
+        List<Condition> conditions = status == null ? List.of() : status.conditions();
+        List<StreamView> streams = status == null || !publishesMetric ? List.of() : status.streams();
+        routingGauge.register(
+                streams.stream()
+                        .<MultiGauge.Row<?>>map(stream -> MultiGauge.Row.of(
+                                Tags.of("stream", stream.status().id().toString()), stream.percent()))
+                        .toList(),
+                /* overwrite= */ true);
         tracker.observeConditions(conditions, rank == 0);
         gauge.register(conditions.stream()
                 .filter(condition -> publishesMetric)

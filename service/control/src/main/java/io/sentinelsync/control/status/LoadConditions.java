@@ -65,7 +65,7 @@ final class LoadConditions {
                 .sorted()
                 .toList();
         for (String code : codes) {
-            findSustainedRate(recent, sample -> sample.failureCounts().getOrDefault(code, 0L), getMaxRate(code))
+            findSustainedRate(recent, sample -> countServiceFailures(sample, code), getMaxRate(code))
                     .ifPresent(rate -> conditions.add(Condition.ofCluster(
                             CRITICAL,
                             Code.REQUESTS_FAILING,
@@ -125,6 +125,15 @@ final class LoadConditions {
                         && counts.getSum() - counts.getMax() >= maxRate * (seconds - LoadSample.INTERVAL_SECONDS)
                 ? OptionalDouble.of(counts.getSum() / seconds)
                 : OptionalDouble.empty();
+    }
+
+    /** Omits what one user's retries can cause alone. USERS_CANNOT_SYNC counts the users whose buckets cannot be resolved. */
+    private static long countServiceFailures(LoadSample sample, String code) {
+        if (code.equals(GatewayError.BUCKET_RESOLUTION_FAILED.name())) {
+            return 0;
+        }
+        return sample.failureCounts().getOrDefault(code, 0L)
+                - (code.equals(GatewayError.LIMIT_EXCEEDED.name()) ? sample.repeatedRefusalCount() : 0);
     }
 
     private static double getMaxRate(String code) {

@@ -25,7 +25,7 @@ final class LoadRecorder {
     private final Queue<LoadSample> samples = EvictingQueue.create(LoadSample.HISTORY_LENGTH);
 
     @GuardedBy("this")
-    private LoadSample previousTotals = new LoadSample(0, 0, Map.of(), Map.of(), 0, 1, 0);
+    private LoadSample previousTotals = new LoadSample(0, 0, Map.of(), Map.of(), 0, 1, 0, 0);
 
     LoadRecorder(MeterRegistry meters, LongSupplier sentinelWriteCount) {
         this.meters = meters;
@@ -48,15 +48,20 @@ final class LoadRecorder {
                 sentinelWriteCount.getAsLong(),
                 readConfirmationCounts(),
                 failureCounts,
-                (long) meters.find("sentinelsync.gateway.read.failures").counters().stream()
-                        .mapToDouble(Counter::count)
-                        .sum(),
+                readCount("sentinelsync.gateway.read.failures"),
                 1,
                 meters.find(IngestService.SOURCE_LATENCY_METER).gauges().stream()
                         .mapToDouble(gauge -> 1000 * gauge.value())
-                        .sum());
+                        .sum(),
+                readCount("sentinelsync.gateway.repeated.refusals"));
         samples.add(totals.subtractTotals(previousTotals));
         previousTotals = totals;
+    }
+
+    private long readCount(String meterName) {
+        return (long) meters.find(meterName).counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
     }
 
     private Map<Long, Long> readConfirmationCounts() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param readFailureCount the gateways' failed storage reads
  * @param nodeCount the number of nodes in the sum
  * @param sourceLatencyMillis the time from a barrier's request until the fastest reader has it, or 0 if none has measured it
+ * @param repeatedRefusalCount the LIMIT_EXCEEDED failures that repeat a user's refusal at a per-user limit; 0 below feature level 7
  */
 record LoadSample(
         long endSecond,
@@ -25,7 +26,8 @@ record LoadSample(
         Map<String, Long> failureCounts,
         long readFailureCount,
         int nodeCount,
-        double sourceLatencyMillis) {
+        double sourceLatencyMillis,
+        long repeatedRefusalCount) {
     static final int INTERVAL_SECONDS = 2;
     static final int HISTORY_LENGTH = 450;
 
@@ -71,7 +73,8 @@ record LoadSample(
                 addCounts(failureCounts, other.failureCounts, factor),
                 readFailureCount + factor * other.readFailureCount,
                 newNodeCount,
-                newLatencyMillis);
+                newLatencyMillis,
+                repeatedRefusalCount + factor * other.repeatedRefusalCount);
     }
 
     private static <K> Map<K, Long> addCounts(Map<K, Long> first, Map<K, Long> second, int factor) {

@@ -10,6 +10,6 @@ public enum VerificationError implements ErrorCode {
     VERIFICATION_NOT_POSSIBLE,
     /** Event: {@code verify} found a difference between the copies, or between them and the source. */
     VERIFICATION_FOUND_DIFFERENCES,
-    /** A pass of the scrubber has skipped ranges, because a stream was stalled or scanning, or a collection was unreadable. */
+    /** Event: a pass of the scrubber has skipped ranges, because a stream was stalled or scanning, or a collection was unreadable. */
     SCRUB_INCOMPLETE
 }

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadConditionsTest {
     private static final Instant NOW = Instant.ofEpochSecond(1000);
@@ -22,7 +21,7 @@ class LoadConditionsTest {
     @Test
     void reportsLatencyOnlyWhileItLasts() {
         BiFunction<Long, Long, LoadSample> p99 = (endSecond, millis) ->
-                new LoadSample(endSecond, 0, millis == 0 ? Map.of() : Map.of(1000 * millis, 1L), Map.of(), 0, 1, 0);
+                new LoadSample(endSecond, 0, millis == 0 ? Map.of() : Map.of(1000 * millis, 1L), Map.of(), 0, 1, 0, 0);
 
         assertThat(listCodes(p99, List.of(20L, 20L, 5000L))).isEmpty();
         assertThat(listCodes(p99, List.of(1500L, 0L, 1500L, 0L))).containsExactly("CRITICAL SLOW_CONFIRMATIONS");
@@ -44,7 +43,7 @@ class LoadConditionsTest {
     void judgesOnlyTheServicesShareUnlessSourceIsAbnormallySlow(double sourceMillis, long p99Millis, String severity) {
         List<String> codes = listCodes(
                 (endSecond, millis) ->
-                        new LoadSample(endSecond, 0, Map.of(1000 * millis, 1L), Map.of(), 0, 1, sourceMillis),
+                        new LoadSample(endSecond, 0, Map.of(1000 * millis, 1L), Map.of(), 0, 1, sourceMillis, 0),
                 Collections.nCopies(10, p99Millis));
 
         assertThat(codes).isEqualTo(severity == null ? List.of() : List.of(severity + " SLOW_CONFIRMATIONS"));
@@ -53,7 +52,7 @@ class LoadConditionsTest {
     @Test
     void takesSourceLatencyFromFastestReader() {
         assertThat(Stream.of(0.0, 900.0, 20.0, 0.0)
-                        .map(millis -> new LoadSample(2, 0, Map.of(), Map.of(), 0, 1, millis))
+                        .map(millis -> new LoadSample(2, 0, Map.of(), Map.of(), 0, 1, millis, 0))
                         .reduce(LoadSample::mergeWith)
                         .map(LoadSample::sourceLatencyMillis))
                 .contains(20.0);
@@ -62,7 +61,7 @@ class LoadConditionsTest {
     @ParameterizedTest
     @CsvSource({"0, SOURCE_READS_FAILING", "3, SOURCE_READS_FAILING", "4, SOURCE_UNREACHABLE"})
     void reportsSourceAsUnreachableOnlyWithoutRecentBump(long secondsSinceBump, Condition.Code expectedCode) {
-        var sample = new LoadSample(NOW.getEpochSecond() - secondsSinceBump, 1, Map.of(), Map.of(), 0, 1, 0);
+        var sample = new LoadSample(NOW.getEpochSecond() - secondsSinceBump, 1, Map.of(), Map.of(), 0, 1, 0, 0);
         var timeout = Condition.ofCluster(
                 Condition.Severity.WARNING, Condition.Code.SPOOL_FAILING, "SOURCE_TIMEOUT: A read took too long.");
 
@@ -89,7 +88,7 @@ class LoadConditionsTest {
     @Test
     void reportsFailingStorageReads() {
         assertThat(listCodes(
-                        (endSecond, count) -> new LoadSample(endSecond, 0, Map.of(), Map.of(), count, 1, 0),
+                        (endSecond, count) -> new LoadSample(endSecond, 0, Map.of(), Map.of(), count, 1, 0, 0),
                         List.of(20L, 20L)))
                 .containsExactly("CRITICAL STORAGE_READS_FAILING");
     }
@@ -99,14 +98,11 @@ class LoadConditionsTest {
         LoadSample earlierRelease = Json.decode(Bytes.fromUtf8("""
                 {"endSecond": 2, "sentinelWriteCount": 4, "confirmationCounts": {"1000": 2}}"""), LoadSample.class);
 
-        assertThat(earlierRelease.mergeWith(new LoadSample(2, 0, Map.of(1000L, 1L), Map.of("X", 1L), 3, 1, 0)))
-                .isEqualTo(new LoadSample(2, 4, Map.of(1000L, 3L), Map.of("X", 1L), 3, 2, 0));
+        assertThat(earlierRelease.mergeWith(new LoadSample(2, 0, Map.of(1000L, 1L), Map.of("X", 1L), 3, 1, 0, 0)))
+                .isEqualTo(new LoadSample(2, 4, Map.of(1000L, 3L), Map.of("X", 1L), 3, 2, 0, 0));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The retries of one client above the bucket limit count as failures of the service.",
-            withExceptions = AssertionError.class)
     void reportsNoCriticalConditionForOneClientWithTooManyBuckets() {
         // One client with retryDelayMs=200 fails three times a second.
         List<Long> failureCounts = Collections.nCopies(5, 3L * LoadSample.INTERVAL_SECONDS);
@@ -115,8 +111,17 @@ class LoadConditionsTest {
                 .doesNotContain("CRITICAL REQUESTS_FAILING");
     }
 
+    @Test
+    void countsUserAtOwnLimitOnlyOnce() {
+        BiFunction<Long, Long, LoadSample> withRepeats = (endSecond, repeatCount) ->
+                new LoadSample(endSecond, 0, Map.of(), Map.of("LIMIT_EXCEEDED", 10L), 0, 1, 0, repeatCount);
+
+        assertThat(listCodes(withRepeats, List.of(9L, 10L, 10L, 10L, 10L))).isEmpty();
+        assertThat(listCodes(withRepeats, Collections.nCopies(5, 8L))).containsExactly("CRITICAL REQUESTS_FAILING");
+    }
+
     private static BiFunction<Long, Long, LoadSample> createFailures(String code) {
-        return (endSecond, count) -> new LoadSample(endSecond, 0, Map.of(), Map.of(code, count), 0, 1, 0);
+        return (endSecond, count) -> new LoadSample(endSecond, 0, Map.of(), Map.of(code, count), 0, 1, 0, 0);
     }
 
     /** Creates one sample for each of {@code values}, the last of which ends now. */

@@ -84,6 +84,11 @@ final class JwksCache {
         return changeCount.get();
     }
 
+    /** Returns whether the URL may have keys that this cache lacks, because its last fetch failed or its keys have expired. */
+    boolean isUnavailable() {
+        return failureCause != null || isExpired();
+    }
+
     /** Returns true before the first successful fetch too. */
     synchronized boolean isExpired() {
         return clock.millis() - fetchedAtMillis > EXPIRE_AFTER_MILLIS;

@@ -180,7 +180,7 @@ public final class TokenVerifier {
         List<VerificationKey> keys = selectKeys(header);
         if (keys.isEmpty()) {
             return fetchMissingKey(() -> !selectKeys(header).isEmpty())
-                    .thenApplyAsync(ignored -> verifyToken(token), executor);
+                    .thenApplyAsync(hasTimedOut -> verifyToken(token, hasTimedOut), executor);
         }
         CompletableFuture<AuthenticatedUser> result =
                 CompletableFuture.completedFuture(token).thenApplyAsync(this::verifyToken, executor);
@@ -193,10 +193,10 @@ public final class TokenVerifier {
             });
         }
         // A key without an ID matches every token, so a rotation shows only as a failed signature.
-        return result.exceptionallyCompose(
-                failure -> ServiceException.hasCode(failure, GatewayError.TOKEN_SIGNATURE_INVALID)
+        return result.exceptionallyCompose(failure ->
+                ServiceException.hasCode(failure, GatewayError.TOKEN_SIGNATURE_INVALID)
                         ? fetchMissingKey(() -> hasKeyId(selectKeys(header)))
-                                .thenApplyAsync(ignored -> verifyToken(token), executor)
+                                .thenApplyAsync(hasTimedOut -> verifyToken(token, hasTimedOut), executor)
                         : result);
     }
 
@@ -204,7 +204,8 @@ public final class TokenVerifier {
         return keys.stream().anyMatch(key -> key.keyId() != null);
     }
 
-    private CompletableFuture<Void> fetchMissingKey(BooleanSupplier isKeyCached) {
+    /** Completes with true if the fetches have not ended within {@link #KEY_FETCH_WAIT_MILLIS}. */
+    private CompletableFuture<Boolean> fetchMissingKey(BooleanSupplier isKeyCached) {
         if (!keyFetchWaiters.tryAcquire()) {
             throw GatewayError.LIMIT_EXCEEDED.createException(
                     "This node has %d requests that wait for a JWKS fetch. Retry later."
@@ -215,7 +216,8 @@ public final class TokenVerifier {
         return awaitCaches(JwksCache::refreshKeys)
                 .thenCompose(ignored ->
                         isKeyCached.getAsBoolean() ? CompletableFuture.<Void>completedFuture(null) : laterFetches)
-                .completeOnTimeout(null, KEY_FETCH_WAIT_MILLIS, MILLISECONDS)
+                .thenApply(ignored -> false)
+                .completeOnTimeout(true, KEY_FETCH_WAIT_MILLIS, MILLISECONDS)
                 .whenComplete((ignored, failure) -> keyFetchWaiters.release());
     }
 
@@ -240,13 +242,18 @@ public final class TokenVerifier {
     }
 
     private AuthenticatedUser verifyToken(SignedToken token) {
+        return verifyToken(token, false);
+    }
+
+    private AuthenticatedUser verifyToken(SignedToken token, boolean hasFetchTimedOut) {
         long keySetVersion = getKeySetVersion();
         JWSHeader header = token.header();
         List<VerificationKey> keys = selectKeys(header);
         if (keys.isEmpty()) {
             String message =
                     "No key matches the token's kid=%s and alg=%s.".formatted(header.getKeyID(), header.getAlgorithm());
-            throw caches.stream().anyMatch(JwksCache::isExpired)
+            // Only a successful fetch of every URL shows that the key does not exist.
+            throw hasFetchTimedOut || caches.stream().anyMatch(JwksCache::isUnavailable)
                     ? GatewayError.JWKS_UNAVAILABLE.createException(message + " A JWKS URL could not be fetched.")
                     : GatewayError.TOKEN_INVALID.createException(message);
         }

@@ -48,6 +48,7 @@ public record TransportContext(
     void recordFailure(@Nullable String userId, ServiceException failure) {
         metrics.recordFailure(failure);
         if (userId != null) {
+            metrics.recordUserFailure(userId, failure);
             refusedUsers.recordFailure(userId, failure);
             userHistory.recordRefusal(userId, failure, true);
         }

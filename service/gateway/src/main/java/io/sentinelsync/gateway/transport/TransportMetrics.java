@@ -2,6 +2,8 @@ package io.sentinelsync.gateway.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -10,6 +12,8 @@ import io.sentinelsync.cluster.FailureCounter;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.trace.TraceLog;
 import io.sentinelsync.core.trace.TracePoint;
+import io.sentinelsync.gateway.GatewayError;
+import io.sentinelsync.gateway.OverloadException;
 import io.sentinelsync.gateway.protocol.SyncLine;
 import io.sentinelsync.stream.ObservedRequest;
 import java.time.Duration;
@@ -19,6 +23,18 @@ import java.util.stream.LongStream;
 
 /** The gateway's counters and timers. */
 public final class TransportMetrics {
+    /** The window over which the status averages failures. */
+    private static final Duration REPEAT_WINDOW = Duration.ofSeconds(10);
+
+    private static final int MAX_LIMITED_USER_COUNT = 10_000;
+
+    /** The keys of the users whose refusal at a limit was counted as a first one within {@link #REPEAT_WINDOW}. */
+    private final Cache<Long, Boolean> limitedUsers = CacheBuilder.newBuilder()
+            .maximumSize(MAX_LIMITED_USER_COUNT)
+            .expireAfterWrite(REPEAT_WINDOW)
+            .build();
+
+    private final Counter repeatedRefusals;
     private final FailureCounter requestFailures;
     private final Timer confirmationTimer;
     private final Timer socketStageTimer;
@@ -31,6 +47,10 @@ public final class TransportMetrics {
     public TransportMetrics(MeterRegistry registry, TraceLog trace) {
         this.trace = trace;
         requestFailures = new FailureCounter(registry, "sentinelsync.gateway.errors", "A client's request failed");
+        repeatedRefusals = Counter.builder("sentinelsync.gateway.repeated.refusals")
+                .description(
+                        "The LIMIT_EXCEEDED errors of users who had reached a limit of their own in the 10 s before")
+                .register(registry);
         confirmationTimer = registry.timer("sentinelsync.gateway.confirmation");
         socketStageTimer = ConfirmationStage.SOCKET.registerTimer(registry);
         initialSyncTimer = registerFirstSyncTimer(registry, false);
@@ -80,6 +100,15 @@ public final class TransportMetrics {
 
     void recordFailure(ServiceException failure) {
         requestFailures.recordFailure(failure);
+    }
+
+    /** Counts the retries of a user at a per-user limit, which show no fault of the service. */
+    void recordUserFailure(String userId, ServiceException failure) {
+        if (ServiceException.hasCode(failure, GatewayError.LIMIT_EXCEEDED)
+                && !(failure instanceof OverloadException)
+                && limitedUsers.asMap().putIfAbsent(ObservedRequest.computeUserKey(userId), true) != null) {
+            repeatedRefusals.increment();
+        }
     }
 
     private static Timer registerFirstSyncTimer(MeterRegistry registry, boolean isResumed) {

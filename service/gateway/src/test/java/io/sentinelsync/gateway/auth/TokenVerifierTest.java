@@ -53,6 +53,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -624,8 +625,8 @@ class TokenVerifierTest {
         assertThat(results.get(TokenVerifier.MAX_KEY_FETCH_WAITERS - 1).join()).isEqualTo("ana");
         assertThat(results.get(TokenVerifier.MAX_KEY_FETCH_WAITERS).join()).isEqualTo("LIMIT_EXCEEDED");
         assertThat(verifyToken(verifier, signToken(generateKey("RS256", "key-2"), Map.of())))
-                .as("a later request with an unknown key")
-                .isEqualTo("TOKEN_INVALID");
+                .as("a later request with an unknown key, whose fetch never runs")
+                .isEqualTo("JWKS_UNAVAILABLE");
     }
 
     @Test
@@ -639,9 +640,6 @@ class TokenVerifierTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A JWKS URL counts as unavailable only an hour after its last successful fetch.",
-            withExceptions = AssertionError.class)
     void reportsOutageForNewKeyWhileFetchesFail() throws Exception {
         publishedKeys = new JWKSet(generateKey("ES256", "key-1")).toString();
         TokenVerifier verifier = createVerifier(null);
@@ -651,6 +649,24 @@ class TokenVerifierTest {
         checkState(fetchCount.get() == 2, "fetchCount=%s", fetchCount);
 
         assertThat(verifyToken(verifier, signToken(generateKey("ES256", "key-2"), Map.of())))
+                .isEqualTo("JWKS_UNAVAILABLE");
+    }
+
+    @Test
+    void reportsOutageForNewKeyWhileFetchDoesNotEnd() throws Exception {
+        publishedKeys = new JWKSet(generateKey("ES256", "key-1")).toString();
+        var isBlocked = new AtomicBoolean();
+        fetchExecutor = fetch -> {
+            if (!isBlocked.get()) {
+                fetch.run();
+            }
+        };
+        TokenVerifier verifier = createVerifier(null);
+        isBlocked.set(true);
+        now = now.plusSeconds(2);
+
+        assertThat(startVerification(verifier, signToken(generateKey("ES256", "key-2"), Map.of()), false)
+                        .join())
                 .isEqualTo("JWKS_UNAVAILABLE");
     }
 

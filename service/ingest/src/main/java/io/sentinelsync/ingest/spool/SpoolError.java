@@ -6,7 +6,7 @@ import io.sentinelsync.core.ErrorCode;
 public enum SpoolError implements ErrorCode {
     /** A segment is torn or fails a checksum. */
     SPOOL_DAMAGED,
-    /** The spool has discarded events that a stream still needed. */
+    /** Event: the spool has discarded events that a stream still needed. */
     SPOOL_FULL,
     /** The disk refuses the spool's writes. The reader still serves the streams that keep up. */
     SPOOL_WRITE_FAILED,
