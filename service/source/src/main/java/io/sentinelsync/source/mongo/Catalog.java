@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -245,6 +246,21 @@ final class Catalog {
                 .map(operation ->
                         ShardEvent.parse(RawBson.encodeDocument(operation)).transactionId())
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns whether an aggregation is running that will replace {@code entry} with {@code $out}. Without the action inprog, it returns false. */
+    boolean isTargetOfRunningOut(Entry entry) {
+        if (!new SourcePrivileges(session).allowsClusterAction("inprog")) {
+            return false;
+        }
+        var database = new BsonString(getDatabase(entry.name()));
+        var collection = new BsonString(CollectionNames.getLocalName(entry.name()));
+        var targets = new BsonArray(List.of(
+                new BsonDocument("command.pipeline.$out", collection).append("command.$db", database),
+                new BsonDocument("command.pipeline.$out.coll", collection)
+                        .append("command.pipeline.$out.db", database)));
+        return !CurrentOperations.listOperations(session, new BsonDocument("$or", targets), "{opid: 1}")
+                .isEmpty();
     }
 
     /** Runs collMod. The write concern is 1, because {@code maxTimeMillis} would also limit the wait for replication. */

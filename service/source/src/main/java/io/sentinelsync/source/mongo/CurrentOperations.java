@@ -7,7 +7,7 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
-/** Reads the running operations and the idle transactions of all source shards through mongos. */
+/** Reads the running operations and the idle transactions of a primary, or of all source shards through mongos. */
 final class CurrentOperations {
     private CurrentOperations() {}
 

@@ -2,6 +2,7 @@ package io.sentinelsync.source.mongo;
 
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.CollectionNames;
+import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.source.RawBson;
 import io.sentinelsync.source.SourceError;
@@ -17,15 +18,14 @@ import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds {@code _id} values at which to split a collection. Any values give a correct scan, so a slow or failing {@code
  * $sample}, as after a mass deletion, costs only the balance of the ranges.
  */
 final class KeySampler {
-    private static final Logger LOG = LoggerFactory.getLogger(KeySampler.class);
+    /** Each range of a large collection can repeat a query that the source never completes in time. */
+    private static final RateLimitedLogger LOG = new RateLimitedLogger(KeySampler.class, 600);
 
     /** The batches that arrive within the time limit are used even if the rest does not. */
     private static final int BATCH_SIZE = 256;
@@ -94,7 +94,7 @@ final class KeySampler {
                     && !ServiceException.hasCode(e, SourceError.SOURCE_TIMEOUT)) {
                 throw e;
             }
-            LOG.warn("The scan of collection={} may be divided unevenly. {}", collection, e.getMessage());
+            LOG.atWarn().log("The scan of collection={} may be divided unevenly. {}", collection, e.getMessage());
             return false;
         }
     }

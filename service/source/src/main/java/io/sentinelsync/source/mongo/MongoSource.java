@@ -329,7 +329,8 @@ public final class MongoSource implements Source {
 
     @Override
     public boolean isFilterIndexed(String collection, BsonDocument filter) {
-        return scanIndexes.isFilterIndexed(collection, filter, read -> runRead(catalogTimeout, read));
+        return scanIndexes.isFilterIndexed(
+                collection, filter, this::createCatalog, read -> runRead(catalogTimeout, read));
     }
 
     @Override

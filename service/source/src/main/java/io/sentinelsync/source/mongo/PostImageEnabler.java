@@ -41,13 +41,23 @@ final class PostImageEnabler {
     /**
      * Enables post-images on each of {@code entries} that lacks them, and fails if the user may not.
      *
-     * @return the error for a collection whose lock was not available, or null if all have post-images
+     * @return the error for a collection whose lock was not available or that an $out is replacing, or null if all have post-images
      */
     @Nullable
     SourceException enablePostImages(Catalog catalog, List<Catalog.Entry> entries) {
         SourceException timeout = null;
         for (Catalog.Entry entry : entries) {
-            if (catalog.lacksPostImages(entry) && !tryEnablePostImages(catalog, entry)) {
+            if (!catalog.lacksPostImages(entry)) {
+                continue;
+            }
+            if (catalog.canEnablePostImages(entry) && catalog.isTargetOfRunningOut(entry)) {
+                // MongoDB fails an $out at its end if the options of its target have changed.
+                timeout = new SourceException(
+                        SourceError.POST_IMAGES_PENDING,
+                        "The collection %s stores no post-images, and enabling them would fail the $out that is replacing it. Snapshots wait."
+                                .formatted(catalog.formatNamespace(entry.name())),
+                        "wait for the end of that aggregation.");
+            } else if (!tryEnablePostImages(catalog, entry)) {
                 timeout = new SourceException(
                         SourceError.POST_IMAGES_PENDING,
                         ("The collection %s stores no post-images, and collMod did not get its lock within"

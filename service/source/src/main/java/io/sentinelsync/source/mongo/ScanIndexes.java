@@ -25,11 +25,13 @@ final class ScanIndexes {
     boolean isFilterIndexed(
             String collection,
             BsonDocument filter,
+            Function<PinnedSession, Catalog> catalogFactory,
             Function<Function<PinnedSession, Set<String>>, Set<String>> runRead) {
         Set<String> fields = fieldsByCollection.getIfPresent(collection);
         if (fields == null) {
             try {
-                fields = runRead.apply(session -> listIndexedFields(session, collection));
+                fields =
+                        runRead.apply(session -> listIndexedFields(session, catalogFactory.apply(session), collection));
             } catch (SourceException e) {
                 fields = Set.of();
             }
@@ -38,7 +40,12 @@ final class ScanIndexes {
         return isServed(filter, fields);
     }
 
-    private static Set<String> listIndexedFields(PinnedSession session, String collection) {
+    /** Through mongos, listIndexes creates an absent database, and addShard then refuses a replica set that has one of that name. */
+    private static Set<String> listIndexedFields(PinnedSession session, Catalog catalog, String collection) {
+        if (catalog.getDialect() == SourceDialect.SHARDED_MONGODB
+                && catalog.findEntry(collection).isEmpty()) {
+            return Set.of();
+        }
         var command = new BsonDocument("listIndexes", new BsonString(CollectionNames.getLocalName(collection)));
         return CommandCursor.readAll(session, CollectionNames.getDatabase(collection, session.getDatabase()), command)
                 .stream()

@@ -50,6 +50,10 @@ final class SourcePrivileges {
                 new BsonDocument("db", new BsonString(database)).append("collection", new BsonString(collection)));
     }
 
+    boolean allowsClusterAction(String action) {
+        return allowsAction(action, BsonDocument.parse("{cluster: true}"));
+    }
+
     /** Returns an error for each privilege that a sharded source needs and the user lacks. */
     List<Finding> checkShardedPrivileges() {
         return SHARDED_PRIVILEGES.stream()

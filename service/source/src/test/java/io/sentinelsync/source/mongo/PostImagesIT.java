@@ -14,8 +14,11 @@ import io.sentinelsync.source.CollectionFilter;
 import io.sentinelsync.source.SentinelStore;
 import io.sentinelsync.source.SourceError;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Collections that the application creates with an insert, and so without post-images. */
 class PostImagesIT extends MongoSourceFixture {
@@ -93,6 +96,39 @@ class PostImagesIT extends MongoSourceFixture {
                         .first()
                         .getDocument("options"))
                 .containsKeys("validator", "collation", "changeStreamPreAndPostImages");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'orders'", "{db: '%s', coll: 'orders'}"})
+    void waitsForRunningOutOnlyOnItsTarget(String target) {
+        insertDocument("orders");
+        insertDocument("log.2_a");
+        MongoCollection<BsonDocument> input = insertDocument("input");
+        MongoDatabase data = server.getClient().getDatabase(database);
+        var stage = BsonDocument.parse("{$out: %s}".formatted(target.formatted(database)));
+        server.runAdminCommand("{configureFailPoint: 'outWaitAfterTempCollectionCreation', mode: 'alwaysOn'}");
+        CompletableFuture<?> aggregation = CompletableFuture.runAsync(
+                () -> input.aggregate(List.of(stage)).toCollection(), task -> new Thread(task).start());
+        try {
+            await().atMost(TIMEOUT)
+                    .until(() -> data.listCollections()
+                                    .filter(Filters.regex("name", "^tmp.agg_out"))
+                                    .first()
+                            != null);
+
+            await().atMost(TIMEOUT).until(() -> {
+                assertThat(source.listCollections(FILTER).postImageTimeout()).hasMessageContaining("$out");
+                return data.listCollections()
+                                .filter(Filters.exists("options.changeStreamPreAndPostImages"))
+                                .first()
+                        != null;
+            });
+        } finally {
+            server.runAdminCommand("{configureFailPoint: 'outWaitAfterTempCollectionCreation', mode: 'off'}");
+        }
+
+        assertThat(aggregation).succeedsWithin(TIMEOUT);
+        pollUntilPostImagesAreEnabled();
     }
 
     private void pollUntilPostImagesAreEnabled() {

@@ -887,6 +887,28 @@ class ShardedSourceIT {
         }
     }
 
+    @Test
+    void scansCollectionOfAbsentDatabaseWithoutCreatingIt() {
+        String absentDatabase = database + "_absent";
+        String collection = CollectionNames.createName(absentDatabase, "parts");
+        BsonDocument filter = BsonDocument.parse("{region: {$in: [1]}}");
+        String readerUri = cluster.createUser(absentDatabase, "'readAnyDatabase'");
+        try (MongoSource reader =
+                MongoSource.connect(new SourceSettings(readerUri, database, Duration.ofSeconds(20)))) {
+            assertThat(reader.isFilterIndexed(collection, filter)).isFalse();
+            assertThat(reader.estimateDocumentCount(collection)).isZero();
+            assertThat(reader.readChunk(STREAM.getStreamId(), collection, KeyRange.ALL, filter, 1)
+                            .documents())
+                    .isEmpty();
+        }
+
+        assertThat(cluster.getApplication()
+                        .getDatabase("config")
+                        .getCollection("databases")
+                        .countDocuments(new Document("_id", absentDatabase)))
+                .isZero();
+    }
+
     /** MongoDB drops the sharded collections one at a time, and the sentinel's collection last. */
     @Test
     void listsNoCollectionsWhileDatabaseIsBeingDropped() {
