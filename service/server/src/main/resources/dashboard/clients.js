@@ -11,9 +11,14 @@ export const CLIENT_COLUMNS = {
   'Last contact': defineNameColumn((client) => formatTime(client.lastContactAt)),
   'Rule set': defineNameColumn((client) => client.ruleSet),
   Node: defineNameColumn((client) => client.node),
-  App: defineProseColumn(({ appMetadata }) => Object.entries(appMetadata).map(([key, value]) => `${key}: ${value}`).join(', ')),
+  App: defineProseColumn(({ appMetadata }) => createElement('span', Object.entries(appMetadata).flatMap(describeMetadataEntry))),
   Cause: defineProseColumn(({ state, cause }) => createElement('span', [createBadge(state), ` ${cause}`]))
 };
+
+/** Isolates each text, so that a right-to-left one does not reorder its neighbors. @param {[string, string]} entry @param {number} index */
+function describeMetadataEntry([key, value], index) {
+  return [index ? ', ' : '', createElement('bdi', [key]), ': ', createElement('bdi', [value])];
+}
 
 /** @type {Columns} */
 const STALE_CLIENT_COLUMNS = { User: defineNameColumn(({ userId }) => createLink(userId, { 'data-user': userId })), ...CLIENT_COLUMNS };

@@ -47,11 +47,16 @@ function getInput(id) {
   return /** @type {HTMLInputElement} */ (getElement(id));
 }
 
+/** Keeps checkpoint IDs as text, because a number above 2^53 would be rounded. @param {string} json */
+function parseResponse(json) {
+  return JSON.parse(json.replace(/("checkpointId":\s*)([1-9]\d*)/g, '$1"$2"'));
+}
+
 /** Throws an error whose message completes the sentence "The node ...". @param {Session} owner @param {string} resource */
 async function fetchResource(owner, resource) {
   const response = await fetch(`admin/${resource}`, { headers: owner.headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) }).catch(() => null);
   if (response?.status === 401 && session === owner) signOut(WRONG_TOKEN_MESSAGE);
-  const body = await response?.json().catch(() => null);
+  const body = await response?.text().then(parseResponse).catch(() => null);
   if (response?.ok && body) return body;
   throw new Error(response && !response.ok ? `answers with ${body?.error?.code ?? `status ${response.status}`}` : 'does not answer');
 }
@@ -217,7 +222,9 @@ getElement('login').addEventListener('submit', (event) => {
 });
 getElement('user-search').addEventListener('submit', (event) => {
   event.preventDefault();
-  inspectUser(getInput('user-id').value.trim());
+  // Spaces around a user ID are part of it.
+  const { value } = getInput('user-id');
+  inspectUser(value.trim() && value);
 });
 getElement('clients-search').addEventListener('submit', (event) => {
   event.preventDefault();

@@ -5,11 +5,16 @@ export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
+/** Shows the characters with which a user's text could reorder the text that follows it. @param {string} text */
+function escapeBidiControls(text) {
+  return text.replace(/[\u202A-\u202E\u2066-\u2069]/g, (control) => `\\u${control.charCodeAt(0).toString(16)}`);
+}
+
 /** @param {string} tag @param {Content[]} children @param {Record<string, string | number>} [attributes] */
 export function createElement(tag, children, attributes = {}, namespace = 'http://www.w3.org/1999/xhtml') {
   const element = document.createElementNS(namespace, tag);
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, String(value)));
-  element.append(...children.filter((child) => child !== '').map((child) => (child instanceof Node ? child : String(child))));
+  element.append(...children.filter((child) => child !== '').map((child) => (child instanceof Node ? child : escapeBidiControls(String(child)))));
   return element;
 }
 

@@ -71,14 +71,14 @@ function findLargestBacklog({ backlogs = [] }) {
 }
 
 /** @param {ApiObject} stream */
-function describeStream({ snapshot, staging, migration, percent, reason }) {
-  if (!snapshot && !migration) return reason;
+function describeStream({ snapshot, staging, migration, percent, reason, nextStep }) {
+  if (!snapshot && !migration) return `${reason} ${nextStep ?? ''}`.trim();
   const remaining = snapshot?.estimatedRemainingSeconds;
   const activity = snapshot
     ? `${formatBytes(snapshot.scannedBytes)} scanned${remaining === null ? '' : `, ${formatDuration(remaining)} left`}`
     : migration.description;
   const bar = createElement('progress', [], { value: snapshot?.fraction ?? staging?.fraction ?? percent / 100 });
-  return createElement('span', [bar, `${activity}. ${reason} ${migration?.nextStep ?? ''}`]);
+  return createElement('span', [bar, `${activity}. ${reason} ${migration?.nextStep ?? nextStep ?? ''}`]);
 }
 
 /** @param {ApiObject} stream */

@@ -55,6 +55,11 @@ public record ShardId(long value) implements Comparable<ShardId> {
         return getCount() == 1 || ownsPartition(Buckets.getPartition(bucket));
     }
 
+    /** Names this shard for an operator, who knows only the stream's ID. */
+    public String formatName() {
+        return (getCount() == 1 ? "" : "shard %d of ".formatted(getIndex())) + "streamId=" + getStreamId();
+    }
+
     private int getCountPlusIndex() {
         return (int) Math.max(1, value >> StreamId.BITS);
     }

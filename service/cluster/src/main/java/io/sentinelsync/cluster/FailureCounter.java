@@ -1,12 +1,12 @@
 package io.sentinelsync.cluster;
 
-import com.google.common.base.Ascii;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sentinelsync.core.CoreError;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.RateLimitedLogger;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.core.Texts;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +35,7 @@ public final class FailureCounter {
         ServiceException failure = ServiceException.from(cause);
         Series series = seriesByCode.computeIfAbsent(failure.getCode(), this::createSeries);
         series.counter().increment();
-        String message = Ascii.truncate(failure.getMessage(), MAX_MESSAGE_LENGTH, "...");
+        String message = Texts.truncateText(failure.getMessage(), MAX_MESSAGE_LENGTH);
         samplesByCode.put(failure.getCode(), message);
         // The message can contain a client's text, so it is logged as a JSON string.
         series.logger()

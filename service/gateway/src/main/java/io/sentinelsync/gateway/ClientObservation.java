@@ -36,4 +36,13 @@ public record ClientObservation(
 
     /** The connection has the last checkpoint that its gateway knows, but that checkpoint is behind the source. */
     public static final String WAITING_FOR_STREAM = "waiting_for_stream";
+
+    /** Describes a stream request that was refused for its token, before a rule set was selected. */
+    public static ClientObservation ofRefusal(String userId, String clientId, long timeMillis, String cause) {
+        return new ClientObservation(userId, clientId, "", "", null, timeMillis, timeMillis, 0, OFFLINE, cause);
+    }
+
+    public boolean isRefusal() {
+        return ruleSet.isEmpty();
+    }
 }

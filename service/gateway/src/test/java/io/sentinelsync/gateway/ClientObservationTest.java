@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientObservationTest {
@@ -178,10 +177,6 @@ class ClientObservationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Only a connection that opens a session is observed, so the list keeps a refused client's earlier cause.",
-            withExceptions = AssertionError.class)
     void reportsClientThatIsRefusedForItsAudience() throws Exception {
         int status = gateway.sendRequest(gateway.createRequest("/sync/stream", "ana", "{\"client_id\": \"tablet\"}")
                         .setHeader(

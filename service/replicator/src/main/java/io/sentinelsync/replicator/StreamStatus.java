@@ -90,7 +90,7 @@ public record StreamStatus(
      * The progress of an incomplete snapshot.
      *
      * @param fraction an estimate from 0 to 1
-     * @param estimatedRemainingSeconds null until there is enough progress for an estimate
+     * @param estimatedRemainingSeconds null until there is enough progress for an estimate, and once the estimated documents are read
      * @param reloadPending whether the log has a wait for a reload. Unlike the reason, it outlasts a stall, a pause and a change of leader
      */
     public record SnapshotProgress(

@@ -168,10 +168,11 @@ public final class StatusCommand implements Callable<Integer> {
         System.out.println(table);
         streams.stream().filter(stream -> stream.shards().size() > 1).forEach(StatusCommand::printShards);
         for (StreamView stream : streams) {
-            if (stream.migration() != null && stream.migration().nextStep() != null) {
-                System.out.printf(
-                        "Next for rule set %s: %s%n%n",
-                        stream.ruleSet(), stream.migration().nextStep());
+            String nextStep = stream.migration() == null
+                    ? stream.nextStep()
+                    : stream.migration().nextStep();
+            if (nextStep != null) {
+                System.out.printf("Next for rule set %s: %s%n%n", stream.ruleSet(), nextStep);
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.sentinelsync.cluster.node;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,6 +11,7 @@ import io.sentinelsync.core.ErrorCode;
 import io.sentinelsync.core.Futures;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.core.Texts;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -71,7 +71,7 @@ final class MetadataEventLog implements EventLog, AutoCloseable {
                     nodeId,
                     code.name(),
                     streamId,
-                    Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."),
+                    Texts.truncateText(message, MAX_MESSAGE_LENGTH),
                     ruleSet));
             dropOldestEvents();
             if (drained.isDone()) {

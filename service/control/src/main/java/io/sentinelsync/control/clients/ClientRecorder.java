@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -53,8 +54,13 @@ final class ClientRecorder {
     void recordClients(Consumer<Consumer<ClientObservation>> observer, long nowMillis) {
         observationNumber++;
         Map<ClientKey, ClientEntry> changes = new HashMap<>();
+        Map<ClientKey, ClientEntry> refusals = new HashMap<>();
         observer.accept(observation -> {
             ClientEntry entry = createEntry(observation, nowMillis);
+            if (observation.isRefusal()) {
+                refusals.put(entry.key(), entry);
+                return;
+            }
             ConnectedClient known = connectedClients.get(entry.key());
             if (known != null && !hasChanged(known.entry, entry)) {
                 known.observationNumber = observationNumber;
@@ -79,6 +85,7 @@ final class ClientRecorder {
             }
         });
         Iterables.partition(changes.values(), BATCH_SIZE).forEach(this::writeEntries);
+        writeRefusals(refusals);
         if (!connectedClients.isEmpty()) {
             store.writeObservationTime(nowMillis);
         }
@@ -128,6 +135,21 @@ final class ClientRecorder {
         return !observed.isCurrent()
                 && (observed.syncedAtMillis() - written.syncedAtMillis() > MAX_TIME_ERROR_MILLIS
                         || observed.contactAtMillis() - written.contactAtMillis() > MAX_TIME_ERROR_MILLIS);
+    }
+
+    /** A refusal creates no entry, because its token can belong to another application and passes no rate limit. */
+    private void writeRefusals(Map<ClientKey, ClientEntry> refusals) {
+        List<ClientEntry> outdated = new ArrayList<>();
+        List<ClientEntry> refused = new ArrayList<>();
+        for (ClientEntry stored : store.readEntries(List.copyOf(refusals.keySet()))) {
+            ClientEntry refusal = Objects.requireNonNull(refusals.get(stored.key()));
+            ClientEntry updated = stored.toOffline(refusal.detail()).addHistory(refusal);
+            if (stored.isOffline() && refusal.isNewerThan(stored) && hasChanged(stored, updated)) {
+                outdated.add(stored);
+                refused.add(updated);
+            }
+        }
+        store.replaceEntries(outdated, refused);
     }
 
     private void writeEntries(List<ClientEntry> entries) {

@@ -68,6 +68,7 @@ public record ClusterStatus(
      * @param lagMillis null without a leader, because only a leader measures it. In JSON, this and {@code tokenAgeMillis}
      *     replace the fields of {@code status}, so a client reads zeros there
      * @param slowestShard the index in {@code shards} of the shard whose leader, members and state the stream shows
+     * @param nextStep the operator's commands, such as a rollback after a change in place has ended; null during a migration
      */
     public record StreamView(
             @JsonUnwrapped @JsonIgnoreProperties({"lagMillis", "tokenAgeMillis"})
@@ -88,7 +89,8 @@ public record ClusterStatus(
             @Nullable Long lagMillis,
             @Nullable Long tokenAgeMillis,
             List<ShardView> shards,
-            int slowestShard) {
+            int slowestShard,
+            @Nullable String nextStep) {
         public StreamView {
             // Releases before 0.6.0 omit the field.
             shards = requireNonNullElse(shards, List.of());

@@ -18,6 +18,7 @@ import io.sentinelsync.cluster.metadata.SpoolPlacement;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.control.clients.ClientPage.ListedClient;
 import io.sentinelsync.control.clients.ClientQueries;
+import io.sentinelsync.control.migration.RuleSetMessages;
 import io.sentinelsync.control.migration.RuleSetState;
 import io.sentinelsync.control.status.ClusterStatus.Load;
 import io.sentinelsync.control.status.ClusterStatus.NodeView;
@@ -35,10 +36,10 @@ import io.sentinelsync.replicator.service.ReplicatorClient;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.storage.StorageStatus;
+import io.sentinelsync.storage.placement.PartitionMap;
 import io.sentinelsync.storage.service.StorageAdmin;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -110,7 +111,7 @@ public final class StatusCollector {
                         metadata,
                         stream.getKey(),
                         Maps.transformValues(statuses, CompletableFuture::join),
-                        reports.values(),
+                        reports,
                         spools.join()))
                 .sorted(Comparator.comparing(StreamView::ruleSet).thenComparing(StreamView::role))
                 .toList();
@@ -222,19 +223,23 @@ public final class StatusCollector {
             MetadataView metadata,
             StreamRecord stream,
             Map<StreamRecord, ShardStatuses> statusesByStream,
-            Collection<NodeReport> reports,
+            Map<NodeId, NodeReport> reports,
             List<SpoolView> spools) {
         ShardStatuses statuses = requireNonNull(statusesByStream.get(stream));
-        StreamStatus status = statuses.mergeStatuses();
+        PartitionMap partitions = PartitionMap.readFrom(metadata);
+        StreamStatus status = StorageDiskStall.explainLag(statuses.mergeStatuses(), partitions, reports);
         List<ShardView> shards = stream.listShards().stream()
-                .map(shardId -> ShardView.fromStatus(metadata, shardId, statuses.getStatus(shardId)))
+                .map(shardId -> ShardView.fromStatus(
+                        metadata,
+                        shardId,
+                        StorageDiskStall.explainLag(statuses.getStatus(shardId), partitions, reports)))
                 .toList();
         int slowestIndex = statuses.findSlowestIndex();
         RuleSetState ruleSet = RuleSetState.findIn(metadata, stream.ruleSet()).orElseThrow();
         RuleSetState.Candidate candidate = ruleSet.candidate();
         boolean isActive = stream.id().equals(ruleSet.active().id());
         int candidatePermille = candidate == null ? 0 : candidate.permille();
-        int connectionCount = reports.stream()
+        int connectionCount = reports.values().stream()
                 .mapToInt(report -> report.gateway() == null
                         ? 0
                         : report.gateway()
@@ -273,7 +278,8 @@ public final class StatusCollector {
                 status.leader() == null ? null : status.lagMillis(),
                 status.leader() == null ? null : status.tokenAgeMillis(),
                 shards,
-                slowestIndex);
+                slowestIndex,
+                candidate == null ? RuleSetMessages.describeNextStep(ruleSet) : null);
     }
 
     NodeView describeNode(NodeRecord node, @Nullable NodeReport report, boolean hasQuorum) {

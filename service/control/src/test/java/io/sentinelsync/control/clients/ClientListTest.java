@@ -390,6 +390,24 @@ class ClientListTest {
         assertThat(gateway.queries.listUserClients(listedUserId)).hasSize(1);
     }
 
+    @Test
+    void showsRefusalOnlyForKnownOfflineDevice() {
+        Gateway gateway = gateways.get(0);
+        gateway.recordClients(getHoursAgo(5), createOffline("ana", getHoursAgo(5)));
+
+        gateway.recordClients(
+                nowMillis,
+                ClientObservation.ofRefusal("ana", "device", nowMillis, "TOKEN_AUDIENCE_MISMATCH"),
+                ClientObservation.ofRefusal("ben", "device", nowMillis, "TOKEN_AUDIENCE_MISMATCH"));
+
+        assertThat(gateway.countEntries()).isEqualTo(1);
+        assertThat(listClients(3, 10)).singleElement().satisfies(client -> {
+            assertThat(client.cause()).contains("TOKEN_AUDIENCE_MISMATCH");
+            assertThat(client.ruleSet()).isEqualTo("default");
+            assertThat(client.lastContactAt().toEpochMilli()).isEqualTo(nowMillis);
+        });
+    }
+
     private List<ListedClient> listClients(int staleForHours, int pageSize) {
         List<ListedClient> clients = new ArrayList<>();
         String cursor = null;

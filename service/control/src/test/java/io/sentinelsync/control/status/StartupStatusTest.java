@@ -120,7 +120,8 @@ class StartupStatusTest {
                 null,
                 null,
                 List.of(),
-                0);
+                0,
+                null);
         var diagnosis = new Diagnosis(
                 Instant.EPOCH,
                 false,

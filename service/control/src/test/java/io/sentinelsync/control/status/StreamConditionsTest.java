@@ -114,6 +114,7 @@ class StreamConditionsTest {
                 0L,
                 0L,
                 List.of(),
-                0);
+                0,
+                null);
     }
 }

@@ -101,12 +101,13 @@ public final class RequestParser {
                                     context.subscriptions().size(),
                                     MAX_EVALUATED_PARAMETER_LENGTH));
         }
-        String clientId = getField(body, "client_id", JsonNodeType.STRING).asText("");
         return new StreamRequest(
-                Texts.truncateText(clientId, MAX_CLIENT_ID_LENGTH),
-                positions,
-                context,
-                AppMetadata.formatJson(body.path("app_metadata")));
+                parseClientId(body), positions, context, AppMetadata.formatJson(body.path("app_metadata")));
+    }
+
+    public static String parseClientId(JsonNode body) {
+        return Texts.truncateText(
+                getField(body, "client_id", JsonNodeType.STRING).asText(""), MAX_CLIENT_ID_LENGTH);
     }
 
     public static long parseCheckpointRequestId(JsonNode body) {

@@ -155,7 +155,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
         String route = path.method() + " " + path.route();
         switch (route) {
             case "POST " + RequestPath.SYNC_STREAM ->
-                runIfAuthenticated(request, false, caller -> openStream(request, caller, body));
+                runIfAuthenticated(
+                        request,
+                        false,
+                        caller -> openStream(request, caller, body),
+                        failure -> context.recordRefusedStream(
+                                request.headers().get(HttpHeaderNames.AUTHORIZATION), body, failure));
             case "GET " + RequestPath.SYNC_STREAM ->
                 RSocketHandler.upgradeChannel(
                         channel,
@@ -224,6 +229,14 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     }
 
     private void runIfAuthenticated(HttpRequest request, boolean isCheckpointRequest, Consumer<Caller> action) {
+        runIfAuthenticated(request, isCheckpointRequest, action, failure -> {});
+    }
+
+    private void runIfAuthenticated(
+            HttpRequest request,
+            boolean isCheckpointRequest,
+            Consumer<Caller> action,
+            Consumer<ServiceException> refusalListener) {
         RequestQueue queue = isCheckpointRequest
                 ? queues.get().checkpointRequests()
                 : queues.get().connects();
@@ -231,7 +244,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
                 ? uploadCaller
                 : queue.awaitStart(requestBytes)
                         .thenCompose(ignored -> authenticateCaller(request, isCheckpointRequest));
-        continueOnLoop(request, authentication, caller -> {
+        CompletableFuture<Caller> reported = authentication.whenComplete((caller, failure) -> {
+            if (failure != null) {
+                refusalListener.accept(ServiceException.from(failure));
+            }
+        });
+        continueOnLoop(request, reported, caller -> {
             userId = caller.user().userId();
             action.accept(caller);
         });

@@ -2,8 +2,10 @@ package io.sentinelsync.gateway.transport;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sentinelsync.core.ServiceException;
+import io.sentinelsync.gateway.ClientObservation;
 import io.sentinelsync.gateway.GatewayError;
 import io.sentinelsync.gateway.GatewayLimits;
+import io.sentinelsync.gateway.UserInspection;
 import io.sentinelsync.gateway.auth.AuthenticatedUser;
 import io.sentinelsync.gateway.auth.TokenVerifier;
 import io.sentinelsync.gateway.protocol.RequestParser;
@@ -58,6 +60,25 @@ public record TransportContext(
     void recordTokenRefusal(@Nullable String authorization, ServiceException failure, boolean isVerified) {
         TokenVerifier.readClaimedSubject(authorization)
                 .ifPresent(userId -> userHistory.recordRefusal(userId, failure, isVerified));
+    }
+
+    /** Reports a stream request to the list of clients if its token is authentic but refused. An SDK renews an expired token by itself. */
+    void recordRefusedStream(@Nullable String authorization, byte[] body, ServiceException failure) {
+        GatewayError error = GatewayError.fromException(failure);
+        if (!SIGNED_TOKEN_ERRORS.contains(error)
+                || error == GatewayError.TOKEN_EXPIRED
+                || body.length > UploadLimiter.MAX_ANONYMOUS_BYTES) {
+            return;
+        }
+        try {
+            String clientId = RequestParser.parseClientId(RequestParser.parseJson(body));
+            String cause = UserInspection.truncateText(failure.getCode() + ": " + failure.getMessage());
+            TokenVerifier.readClaimedSubject(authorization)
+                    .ifPresent(userId -> deliveryTrackers.addRefusal(
+                            ClientObservation.ofRefusal(userId, clientId, System.currentTimeMillis(), cause)));
+        } catch (ServiceException e) {
+            // A malformed body names no device.
+        }
     }
 
     /** Runs {@code parser} at once for a small body. A large one passes the user's rate limit and is parsed by a worker. */

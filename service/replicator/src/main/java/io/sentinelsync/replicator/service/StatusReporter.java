@@ -27,15 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one member's {@link StreamStatus} from its applied state. Thread-safe. */
 final class StatusReporter {
-
-    private static final double MIN_FRACTION_FOR_ESTIMATE = 0.002;
-
-    private record ProgressSample(double fraction, long nanos) {}
-
     private final ShardId shardId;
     private final NodeId nodeId;
     private final RocksIndex index;
-    private @Nullable ProgressSample firstSample;
+
+    @GuardedBy("this")
+    private final RemainingTimeEstimator estimator = new RemainingTimeEstimator();
 
     @GuardedBy("this")
     private @Nullable Long ownCursorSinceNanos;
@@ -48,9 +45,9 @@ final class StatusReporter {
 
     static ServiceException createNoLeaderError(ShardId shardId) {
         return new ServiceException(ReplicatorError.STREAM_UNAVAILABLE, """
-                No member leads streamId=%s, so clients stay at the last checkpoint and their edits are not confirmed. \
+                No member leads %s, so clients stay at the last checkpoint and their edits are not confirmed. \
                 Remedy, if no leader is elected within seconds: start a majority of the stream's members.\
-                """.formatted(shardId));
+                """.formatted(shardId.formatName()));
     }
 
     static StreamStatus createUnavailableStatus(ShardId shardId) {
@@ -154,27 +151,18 @@ final class StatusReporter {
         return ownCursorSinceNanos == null ? 0 : NANOSECONDS.toMillis(nowNanos - ownCursorSinceNanos);
     }
 
-    /** Extrapolates from the progress since the first status request during this snapshot. */
+    /** Each status request is a sample of the progress. */
     private synchronized StreamStatus.@Nullable SnapshotProgress estimateProgress(ScanPlan plan, boolean isIncomplete) {
         if (!isIncomplete) {
-            firstSample = null;
+            estimator.clearSamples();
             return null;
         }
-        var sample = new ProgressSample(plan.estimateCompletedFraction(), System.nanoTime());
-        if (firstSample == null || sample.fraction() < firstSample.fraction()) {
-            firstSample = sample;
-        }
-        double gained = sample.fraction() - firstSample.fraction();
-        Long remainingSeconds = null;
-        if (gained >= MIN_FRACTION_FOR_ESTIMATE) {
-            double remainingNanos = (sample.nanos() - firstSample.nanos()) * (1 - sample.fraction()) / gained;
-            remainingSeconds = NANOSECONDS.toSeconds((long) remainingNanos);
-        }
+        double fraction = plan.estimateCompletedFraction();
         return new StreamStatus.SnapshotProgress(
                 plan.scannedDocumentCount(),
                 plan.scannedBytes(),
-                sample.fraction(),
-                remainingSeconds,
+                fraction,
+                estimator.estimateRemainingSeconds(fraction, System.nanoTime()),
                 ReloadState.readFrom(index).hasListedDrop());
     }
 

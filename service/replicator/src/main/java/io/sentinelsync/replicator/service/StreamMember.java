@@ -172,7 +172,7 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new ServiceException(
                         ReplicatorError.STREAM_UNAVAILABLE,
-                        "The leader of streamId=%s stages no rules.".formatted(shardId)));
+                        "The leader of %s stages no rules.".formatted(shardId.formatName())));
         return new ReplicatorRpc.StagedShard(
                 List.of(ReplicatorRpc.RowCount.fromMap(
                         RowCountEstimator.estimateRowCounts(index, index::estimateRangeBytes, layout::stagesBucket))),
@@ -210,7 +210,8 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
         Reason stall = current.getHealth().stall();
         if (stall != null) {
             throw new ServiceException(
-                    ReplicatorError.STREAM_UNAVAILABLE, "streamId=%s is stalled: %s.".formatted(shardId, stall.code()));
+                    ReplicatorError.STREAM_UNAVAILABLE,
+                    "The leader of %s is stalled: %s.".formatted(shardId.formatName(), stall.code()));
         }
         AppliedState state = getState();
         return IndexPage.readIndex(index, state.head(), state.progress().resnapshotCount(), request);

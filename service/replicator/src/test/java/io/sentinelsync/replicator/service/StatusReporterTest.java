@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sentinelsync.core.Json;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ShardId;
+import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.index.IndexBudget;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StatusReporterTest {
     @TempDir
     Path directory;
+
+    @Test
+    void namesStreamAndIndexOfShardWithoutLeader() {
+        var streamId = new StreamId(0xabc);
+
+        assertThat(StatusReporter.createUnavailableStatus(ShardId.of(streamId, 2, 4))
+                        .reason())
+                .startsWith("No member leads shard 2 of streamId=abc,");
+        assertThat(StatusReporter.createUnavailableStatus(streamId.getOnlyShard())
+                        .reason())
+                .startsWith("No member leads streamId=abc,");
+    }
 
     @ParameterizedTest
     @CsvSource({

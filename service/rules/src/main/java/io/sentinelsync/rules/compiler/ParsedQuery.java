@@ -1,6 +1,6 @@
 package io.sentinelsync.rules.compiler;
 
-import com.google.common.base.Ascii;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.rules.compiler.SqlNormalizer.NormalizedSql;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -52,7 +52,7 @@ record ParsedQuery(PlainSelect select, List<SqlToken> tokens, List<Integer> dist
                 : 0;
         String sql = names.replaceAll(name -> Matcher.quoteReplacement(
                 isPlaceholder(name.group()) ? getToken(name.group()).image() : name.group()));
-        return new QueryException(offset, message + ": " + Ascii.truncate(sql, 120, "..."));
+        return new QueryException(offset, message + ": " + Texts.truncateText(sql, 120));
     }
 
     private boolean isPlaceholder(String text) {

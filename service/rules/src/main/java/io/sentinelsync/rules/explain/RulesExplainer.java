@@ -3,8 +3,8 @@ package io.sentinelsync.rules.explain;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Ascii;
 import io.sentinelsync.core.Bytes;
+import io.sentinelsync.core.Texts;
 import io.sentinelsync.rules.BucketResolution;
 import io.sentinelsync.rules.BucketRow;
 import io.sentinelsync.rules.DocumentRejectedException;
@@ -76,7 +76,7 @@ public final class RulesExplainer {
 
     private Query explainQuery(String ruleName, BucketSource source, String collection, Bytes bson) {
         BiFunction<Verdict, String, Query> createResult = (verdict, detail) ->
-                new Query(ruleName, source.line(), verdict, Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
+                new Query(ruleName, source.line(), verdict, Texts.truncateText(detail, MAX_DETAIL_LENGTH));
         var evaluator = new CollectionEvaluator(List.of(source), rules.getPlan().transcoder());
         Selection selection = source.query().selection();
         for (Expr filter : selection.getFilters(false)) {

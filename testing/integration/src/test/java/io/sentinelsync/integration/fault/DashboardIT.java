@@ -174,7 +174,14 @@ class DashboardIT extends DashboardFixture {
         }
 
         assertThat(checkpointId).matches("[1-9]\\d*");
-        checkInspection("dana", "no connection", "closed the connection", "<b>north", "ntoes", checkpointId);
+        checkInspection("dana", "no connection", "closed the connection", "<b>north", "ntoes");
+        // A new client's second checkpoint, with its write checkpoint, can follow the page's refresh.
+        long lastCheckpointId = cluster.getAdmin()
+                .sendRequest("GET", "/admin/clients?user=dana", null)
+                .findValue("checkpointId")
+                .asLong();
+        assertThat(lastCheckpointId).isGreaterThanOrEqualTo(Long.parseLong(checkpointId));
+        checkInspection("dana", "no connection", Long.toString(lastCheckpointId));
     }
 
     @Test
@@ -286,6 +293,54 @@ class DashboardIT extends DashboardFixture {
 
         page.waitForText("#nodes", "node-1");
         page.waitForText("#origin", "UTC");
+    }
+
+    @Test
+    void showsRollbackOfCompletedChangeInPlace() throws IOException {
+        String ruleSet = "east";
+        cluster.getAdmin().deployRules(ruleSet, RULES);
+        try {
+            cluster.getAdmin()
+                    .waitForStatus(
+                            TIMEOUT,
+                            status -> status.path("streams").size() == 2
+                                    && status.path("problems").isEmpty());
+            cluster.getAdmin().deployRules(ruleSet, RULES.replace("content FROM", "content, owner FROM"));
+            cluster.getAdmin()
+                    .waitForStatus(
+                            TIMEOUT,
+                            status -> status.path("streams")
+                                    .valueStream()
+                                    .anyMatch(stream ->
+                                            stream.path("ruleSet").asText().equals(ruleSet)
+                                                    && stream.path("version").asInt() == 2
+                                                    && !stream.path("migration").isObject()));
+
+            page.waitForText(
+                    "#streams tbody tr:has-text('east v2'):not(:has(progress))",
+                    "`rules migrate rollback --rule-set east`");
+            assertThat(runOnCluster("status")).contains("`rules migrate rollback --rule-set east`");
+        } finally {
+            cluster.getAdmin().deleteRuleSet(ruleSet);
+        }
+    }
+
+    /** The page gets a prepared inspection, because only an election that loses a majority raises the IDs above 2^53. */
+    @Test
+    void showsLargeCheckpointIdAndTextOfUserUnchanged() {
+        page.callMethod("evaluate", """
+                const fetchOriginal = fetch;
+                const inspection = `{"diagnosis": [],
+                  "clients": [{"clientId": "tablet", "appMetadata": {"model": "a\\u202Eb", "os": "c"}, "state": "offline"}],
+                  "nodes": [{"node": "n", "refusals": [], "pendingRequests": [], "closedConnections": [],
+                    "connections": [{"checkpointId":476203882795040768, "buckets": []}]}]}`;
+                window.fetch = async (url, options) => url.endsWith('user=+ana+') ? new Response(inspection) : fetchOriginal(url, options);
+                true""");
+
+        page.callMethod("fill", "#user-id", " ana ");
+        page.callMethod("press", "#user-id", "Enter");
+
+        page.waitForText("#user", "476203882795040768", "model: a\\u202eb, os: c");
     }
 
     private void checkLayout() {
