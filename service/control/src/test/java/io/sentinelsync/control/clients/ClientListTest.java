@@ -393,11 +393,12 @@ class ClientListTest {
     @Test
     void showsRefusalOnlyForKnownOfflineDevice() {
         Gateway gateway = gateways.get(0);
-        gateway.recordClients(getHoursAgo(5), createOffline("ana", getHoursAgo(5)));
+        ClientObservation offline = createOffline("ana", getHoursAgo(5));
+        gateway.recordClients(getHoursAgo(5), offline);
 
         gateway.recordClients(
                 nowMillis,
-                ClientObservation.ofRefusal("ana", "device", nowMillis, "TOKEN_AUDIENCE_MISMATCH"),
+                ClientObservation.ofRefusal("ana", offline.clientId(), nowMillis, "TOKEN_AUDIENCE_MISMATCH"),
                 ClientObservation.ofRefusal("ben", "device", nowMillis, "TOKEN_AUDIENCE_MISMATCH"));
 
         assertThat(gateway.countEntries()).isEqualTo(1);
