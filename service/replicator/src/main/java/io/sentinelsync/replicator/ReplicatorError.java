@@ -31,8 +31,12 @@ public enum ReplicatorError implements ErrorCode {
     CHANGE_STREAM_INVALIDATED,
     /** Polling found a drop, a rename or a truncation that the source did not report. */
     COLLECTION_REPLACED,
-    /** The scrubber found a row that differs from the source although no event reported a change. The stream re-snapshots that collection. */
+    /** The scrubber found several documents that differ from the source although no event reported a change. The stream re-snapshots that collection. */
     SCRUB_FOUND_DIFFERENCE,
+    /** Event: the stream reads single documents of a collection again, because events did not describe their changes. */
+    KEY_REPAIR_STARTED,
+    /** Checkpoints wait, because documents must be read again without pause. */
+    KEY_REPAIR_PENDING,
     /** Checkpoints wait for a scan that excludes changes without events. */
     COLLECTION_SCAN_PENDING,
     /** The stream postpones the scan of a dropped collection, which may be being loaded again. */

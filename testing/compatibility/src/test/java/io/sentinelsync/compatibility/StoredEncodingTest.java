@@ -34,6 +34,7 @@ import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.StoredCheckpoints;
 import io.sentinelsync.replicator.log.StoredReferenceKey;
 import io.sentinelsync.replicator.log.StreamProgress;
+import io.sentinelsync.replicator.log.SuspectKey;
 import io.sentinelsync.replicator.protocol.DocumentEvaluator;
 import io.sentinelsync.replicator.protocol.EvaluatedDocument;
 import io.sentinelsync.rules.SyncRules;
@@ -65,10 +66,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 
 /** Pins the values that outlive a process, and on which nodes of different releases must agree. */
@@ -256,6 +259,18 @@ class StoredEncodingTest {
                 .isEqualTo(referenceKey);
         StoredSamples.assertLinesUnchanged(
                 "reference-key.txt", List.of(referenceKey.toIndexChange().toString()));
+    }
+
+    @Test
+    void encodesSameSuspectKeyAndMark() throws IOException {
+        DocumentKey key = DocumentKey.fromBsonValue(new BsonString("job-1"));
+        var suspect = new SuspectKey(IndexKeys.encodeDocumentKey("jobs", key), Set.of(SuspectKey.Cause.values()));
+        var mark = new ChangeEvent.Discontinuity("A cause.", List.of("jobs")).withKey(key);
+
+        assertThat(SuspectKey.decode(suspect.encode())).isEqualTo(suspect);
+        assertThat(mark.findKey()).isEqualTo(key);
+        StoredSamples.assertLinesUnchanged(
+                "suspect-key.txt", List.of(suspect.toIndexChange().toString(), mark.reason()));
     }
 
     @Test

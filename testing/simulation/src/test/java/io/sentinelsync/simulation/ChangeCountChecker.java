@@ -31,8 +31,8 @@ final class ChangeCountChecker {
                 writeCount++;
             } else if (commit.dataEvent instanceof ChangeEvent.Discontinuity event
                     && event.collections().stream().anyMatch(collections::matchesCollection)) {
-                // The stream has kept streaming, so only its staged rules read these collections.
-                writeCount++;
+                // The stream has kept streaming, so this is a mark, or only its staged rules read these collections.
+                writeCount += commit.likelyWrite == null ? 1 : 2;
             }
         }
         long appliedCount = countChangesAtSentinel(next) - countChangesAtSentinel(previous);

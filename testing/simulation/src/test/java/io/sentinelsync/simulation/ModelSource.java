@@ -71,6 +71,9 @@ final class ModelSource {
         boolean isSentinelWrite;
         ChangeEvent dataEvent;
 
+        /** The write that follows a mark as its likely outcome, which can be wrong. */
+        ChangeEvent.DocumentChange likelyWrite;
+
         /** How long each cursor needs to deliver the commit's event. */
         Duration deliveryTime = Duration.ZERO;
 
@@ -127,6 +130,7 @@ final class ModelSource {
                     events.addAll(Collections.nCopies(eventsUntilRedelivery-- == 0 ? 2 : 1, change));
                 } else if (commit.dataEvent instanceof ChangeEvent.Discontinuity change && change.affects(filter)) {
                     events.add(change);
+                    Optional.ofNullable(commit.likelyWrite).ifPresent(events::add);
                 }
             }
             return events;
@@ -313,6 +317,38 @@ final class ModelSource {
     void putWithoutPostImage(String collection, int id, int ownerMask) {
         putDocument(collection, id, ownerMask, false);
         getLastCommit().dataEvent = new ChangeEvent.Discontinuity("The post-image is missing.", List.of(collection));
+    }
+
+    /** Replaces the event of the last commit by a mark of one document, which {@code likelyWrite} follows unless it is null. */
+    void markLastCommit(String collection, int id, ChangeEvent.DocumentChange likelyWrite) {
+        getLastCommit().dataEvent =
+                new ChangeEvent.Discontinuity("The write is marked.", List.of(collection)).withKey(KEYS.get(id));
+        getLastCommit().likelyWrite = likelyWrite;
+    }
+
+    /** Writes a document, and reports only its key. */
+    void putWithMark(String collection, int id, int ownerMask) {
+        putDocument(collection, id, ownerMask, false);
+        markLastCommit(collection, id, null);
+    }
+
+    /** Marks a document that has not changed, as a sharded source does at the late delete of another with the same {@code _id}. */
+    void markDocument(String collection, int id) {
+        appendCommit();
+        markLastCommit(collection, id, null);
+    }
+
+    /** Deletes a document and inserts its {@code _id} on another source shard, whose event arrives first, with or without a mark. */
+    void moveDocument(String collection, int id, int ownerMask, boolean isInsertMarked) {
+        putDocument(collection, id, ownerMask, false);
+        Bytes document = ((ChangeEvent.DocumentChange) getLastCommit().dataEvent).document();
+        var write = new ChangeEvent.DocumentChange(collection, KEYS.get(id), document, !isInsertMarked);
+        if (isInsertMarked) {
+            markLastCommit(collection, id, write);
+        } else {
+            getLastCommit().dataEvent = write;
+        }
+        markDocument(collection, id);
     }
 
     /** Reports a discontinuity of the whole database. */

@@ -320,13 +320,19 @@ final class PromiseChecker {
     private String findProblem(Commit previous, Commit commit, List<RowChange> changes) {
         if (!head.hasIncompleteSnapshot()) {
             Deque<RowChange> expectedChanges = new ArrayDeque<>();
+            Set<DocumentId> rescannedDocuments = new HashSet<>(unreportedChanges.listDocuments(commit));
             for (Commit write = commit; !write.equals(previous); write = write.parent) {
                 if (write.sequence < previous.sequence) {
                     return "P5: the stream continued without a re-snapshot although its history was undone";
                 }
                 Lists.reverse(computeChanges(write)).forEach(expectedChanges::addFirst);
+                // Like a scan, a repair can merge the writes of its document. P2 and the order of versions still apply.
+                if (write.dataEvent instanceof ChangeEvent.Discontinuity mark && mark.findKey() != null) {
+                    rescannedDocuments.add(new DocumentId(
+                            mark.collections().get(0),
+                            mark.findKey().toBsonValue().asNumber().intValue()));
+                }
             }
-            Set<DocumentId> rescannedDocuments = unreportedChanges.listDocuments(commit);
             Predicate<RowChange> isExempt =
                     change -> rescannedDocuments.contains(change.row().getDocumentId());
             expectedChanges.removeIf(isExempt);

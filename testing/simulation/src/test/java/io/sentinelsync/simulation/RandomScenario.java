@@ -43,6 +43,10 @@ final class RandomScenario {
 
     private UnreportedChangeFaults unreportedChanges;
     private boolean hasClients;
+
+    /** A mark rescans its collection if that is new or truncated. KeyRepairTest shows that others do not. */
+    private boolean hasMarks;
+
     private ClusterFaults clusterFaults;
     private boolean isActive = true;
 
@@ -82,6 +86,14 @@ final class RandomScenario {
     RandomScenario withRenamesAfterOut() {
         withUnreportedChanges();
         repeatWhileActive(1000, unreportedChanges::injectRenameAfterOut);
+        return this;
+    }
+
+    /** Makes the run also mark single documents, on either kind of source. Two thirds of the sources are sharded. */
+    RandomScenario withMarks() {
+        hasMarks = true;
+        source.hasSilentChanges = unreportedChanges != null || loop.drawChance(0.33);
+        repeatWhileActive(loop.drawElement(List.of(30, 300, 1500)), this::injectMark);
         return this;
     }
 
@@ -197,8 +209,10 @@ final class RandomScenario {
             });
         }
         assertRecovers(simulation::awaitConvergence);
-        boolean hasCause =
-                losesHistory || unreportedChanges != null || (hasClients && clusterFaults.hasRestoredNodes());
+        boolean hasCause = losesHistory
+                || hasMarks
+                || unreportedChanges != null
+                || (hasClients && clusterFaults.hasRestoredNodes());
         if (!hasCause && countResnapshots() > 0) {
             throw new PromiseChecker.Violation("P5: resnapshotCount=%d has no cause".formatted(countResnapshots()));
         }
@@ -246,6 +260,24 @@ final class RandomScenario {
             source.putDocument(
                     collection, id, loop.getRandom().nextInt(ModelDocument.ALL_OWNERS + 1), loop.drawChance(0.03));
         }
+    }
+
+    private void injectMark() {
+        String collection = loop.drawElement(COLLECTIONS);
+        int id = loop.getRandom().nextInt(DOCUMENTS_PER_COLLECTION);
+        int ownerMask = loop.getRandom().nextInt(ModelDocument.ALL_OWNERS + 1);
+        List<Runnable> marks = List.of(
+                () -> source.putWithMark(collection, id, ownerMask),
+                () -> source.markDocument(collection, id),
+                () -> source.moveDocument(collection, id, ownerMask, true),
+                () -> source.moveDocument(collection, id, ownerMask, source.hasSilentChanges),
+                () -> {
+                    if (source.getLastCommit().findDocument(collection, id) != null) {
+                        source.deleteDocument(collection, id);
+                        source.markLastCommit(collection, id, null);
+                    }
+                });
+        loop.drawElement(marks).run();
     }
 
     private void editDocument() {
@@ -366,11 +398,19 @@ final class RandomScenario {
                 () -> source.putWithoutPostImage(
                         collection, loop.getRandom().nextInt(DOCUMENTS_PER_COLLECTION), ModelDocument.ALL_OWNERS),
                 source::invalidateStreams,
-                () -> simulation.moveCollectionSilently(collection, null),
-                () -> simulation.truncateCollection(collection),
-                () -> simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed"))),
+                () -> changeSilently(() -> simulation.moveCollectionSilently(collection, null)),
+                () -> changeSilently(() -> simulation.truncateCollection(collection)),
+                () -> changeSilently(() ->
+                        simulation.moveCollectionSilently(collection, loop.drawElement(List.of("parts", "renamed")))),
                 leader::requestResnapshot);
         loop.drawElement(faults).run();
+    }
+
+    /** Only {@link #withMarks} has a source that reports all changes. */
+    private void changeSilently(Runnable change) {
+        if (source.hasSilentChanges) {
+            change.run();
+        }
     }
 
     private boolean hasShards() {

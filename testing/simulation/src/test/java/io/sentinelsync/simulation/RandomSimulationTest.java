@@ -145,6 +145,26 @@ class RandomSimulationTest {
         runSeeds(seedCount, hasSpools, scenario -> scenario.withShards().withClients());
     }
 
+    @ParameterizedTest(name = "hasSpools={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsPromisesWhileKeysAreRepaired(boolean hasSpools) {
+        long seedCount = Math.max(1, SEED_COUNT / (hasSpools ? 100 : 10));
+        runSeeds(2 * seedCount, hasSpools, RandomScenario::withMarks);
+        runSeeds(
+                Math.max(1, seedCount / 4),
+                hasSpools,
+                scenario -> scenario.withShards().withMarks());
+    }
+
+    @Test
+    void keepsPromisesWhileKeysAreRepairedDuringOtherChanges() {
+        long seedCount = Math.max(1, SEED_COUNT / 40);
+        runSeeds(seedCount, false, scenario -> scenario.withRulesChanges().withMarks());
+        runSeeds(seedCount, false, scenario -> scenario.withStagedRules().withMarks());
+        runSeeds(seedCount, false, scenario -> scenario.withUnreportedChanges().withMarks());
+        runSeeds(seedCount, false, scenario -> scenario.withClients().withMarks());
+    }
+
     private static void runSeeds(long seedCount, boolean hasSpools, UnaryOperator<RandomScenario> variant) {
         List<Failure> failures = ParallelSeeds.collectFailures(
                 LongStream.range(FIRST_SEED, FIRST_SEED + seedCount),

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sentinelsync.replicator.ReplicatorError;
 import io.sentinelsync.source.Chunk;
+import io.sentinelsync.source.DocumentKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.bson.BsonInt32;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -60,13 +62,30 @@ class UndetectableViolationTest extends ScenarioTestBase {
         List<Boolean> results = new ArrayList<>();
 
         stream.getLeader().runOnLeader(nowNanos -> {
-            results.add(stream.getLeader().protocol.requestRescan(ORDERS, "a row", () -> {}, nowNanos));
-            results.add(stream.getLeader().protocol.requestRescan(ORDERS, "a row", () -> {}, nowNanos));
+            results.add(stream.getLeader().protocol.requestRescan(ORDERS, null, "a row", () -> {}, nowNanos));
+            results.add(stream.getLeader().protocol.requestRescan(ORDERS, null, "a row", () -> {}, nowNanos));
         });
 
         assertResnapshotsOnce(ReplicatorError.SCRUB_FOUND_DIFFERENCE);
         assertThat(results).containsExactly(true, false);
         assertThat(listNewOperations()).hasSize(2).allMatch(operation -> operation.endsWith(" 0"));
+    }
+
+    @Test
+    void rescansCollectionIfBackgroundScanAfterRepairOfOneKeyFindsSecondDifference() {
+        source.hasSilentChanges = false;
+        loop.runFor(Duration.ofSeconds(2));
+        ModelLeader leader = stream.getLeader();
+        // The checker would reject the checkpoints before the second difference is found.
+        leader.protocol.setCheckpointsPaused(true);
+        putDocumentWithoutEvent();
+        DocumentKey otherKey = DocumentKey.fromBsonValue(new BsonInt32(1));
+
+        leader.runOnLeader(nowNanos -> leader.protocol.requestRescan(ORDERS, otherKey, "a row", () -> {}, nowNanos));
+        simulation.runUntil(() -> stream.getProgress().resnapshotCount() > 0);
+        leader.protocol.setCheckpointsPaused(false);
+
+        assertResnapshotsOnce(ReplicatorError.KEY_REPAIR_STARTED, ReplicatorError.COLLECTION_REPLACED);
     }
 
     /** The limit of A2: until the second event arrives, the stream has received a history with one update. */

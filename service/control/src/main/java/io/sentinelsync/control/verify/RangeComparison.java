@@ -22,13 +22,17 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.StreamState;
 import io.sentinelsync.stream.feed.Feeds;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a key range of the source with a stream. Storage is ordered by bucket, so the stream's rows come from its document
@@ -42,6 +46,9 @@ final class RangeComparison {
     private static final int MAX_EXPECTED_ROW_COUNT = 20_000;
 
     private static final int MAX_DESCRIPTION_LENGTH = 500;
+
+    /** {@code description} is that of one row. {@code key} is null unless all differing rows belong to that document. */
+    record Difference(String description, @Nullable DocumentKey key) {}
 
     private final Source source;
     private final Feeds feeds;
@@ -66,7 +73,7 @@ final class RangeComparison {
     }
 
     /** Describes a row in the range of {@code chunk} that differs although no write of it is in flight (I14). */
-    Optional<String> findDifference(Chunk chunk) throws InterruptedException {
+    Optional<Difference> findDifference(Chunk chunk) throws InterruptedException {
         DocumentKey start = chunk.coveredRange().start();
         while (start.compareTo(chunk.coveredRange().end()) < 0) {
             var range = new KeyRange(start, chunk.coveredRange().end());
@@ -76,24 +83,28 @@ final class RangeComparison {
                 return Optional.empty();
             }
             var matcher = new RowMatcher(new MemoryRowRecords(identity -> true));
-            start = addRows(matcher, range, chunk, pages);
+            start = addRows(matcher, range, chunk, pages, (rowKey, key) -> {});
             Set<Bytes> suspectedRows = new HashSet<>();
             matcher.compareRows((identity, description) -> suspectedRows.add(identity));
             if (!suspectedRows.isEmpty()) {
                 List<String> differences = new ArrayList<>();
-                start = confirmDifferences(new KeyRange(range.start(), start), suspectedRows, differences);
+                Set<DocumentKey> keys = new HashSet<>();
+                start = confirmDifferences(new KeyRange(range.start(), start), suspectedRows, differences, keys);
                 if (!differences.isEmpty()) {
                     checkNoResnapshot(pages, readPages(range));
-                    return Optional.of(Findings.replaceControlCharacters(
-                            Ascii.truncate(differences.get(0), MAX_DESCRIPTION_LENGTH, "...")));
+                    return Optional.of(new Difference(
+                            Findings.replaceControlCharacters(
+                                    Ascii.truncate(differences.get(0), MAX_DESCRIPTION_LENGTH, "...")),
+                            keys.size() == 1 ? keys.iterator().next() : null));
                 }
             }
         }
         return Optional.empty();
     }
 
-    /** Compares a prefix of {@code range}, and returns its end. */
-    private DocumentKey confirmDifferences(KeyRange range, Set<Bytes> suspectedRows, List<String> differences)
+    /** Compares a prefix of {@code range}, and returns its end. Adds the documents of the {@code differences} to {@code keys}. */
+    private DocumentKey confirmDifferences(
+            KeyRange range, Set<Bytes> suspectedRows, List<String> differences, Set<DocumentKey> keys)
             throws InterruptedException {
         var matcher = new RowMatcher(new MemoryRowRecords(suspectedRows::contains));
         try (var comparison = new SourceComparison(source, feeds, stream, matcher)) {
@@ -101,8 +112,10 @@ final class RangeComparison {
             Chunk chunk = comparison.readCurrentChunk(collection, range, 2 * ScrubSchedule.CHUNK_DOCUMENT_COUNT);
             List<IndexPage> pages = readPages(chunk.coveredRange());
             comparison.checkCurrent(pages.stream().map(IndexPage::head).toList());
-            DocumentKey end = addRows(matcher, chunk.coveredRange(), chunk, pages);
+            Map<Bytes, DocumentKey> keysByRowKey = new HashMap<>();
+            DocumentKey end = addRows(matcher, chunk.coveredRange(), chunk, pages, keysByRowKey::put);
             comparison.compareRows(differences::add);
+            matcher.compareRows((identity, description) -> keys.add(keysByRowKey.get(RowMatcher.getRowKey(identity))));
             return end;
         }
     }
@@ -123,8 +136,13 @@ final class RangeComparison {
                 .join();
     }
 
-    /** Adds the rows of the longest prefix of {@code range} that all pages and the limit of rows allow, and returns its end. */
-    private DocumentKey addRows(RowMatcher matcher, KeyRange range, Chunk chunk, List<IndexPage> pages) {
+    /** Adds the rows of the longest prefix of {@code range} that all pages and the limit of rows allow, and returns its end. {@code onRow} receives the key of each row and of its document. */
+    private DocumentKey addRows(
+            RowMatcher matcher,
+            KeyRange range,
+            Chunk chunk,
+            List<IndexPage> pages,
+            BiConsumer<Bytes, DocumentKey> onRow) {
         pages.forEach(page -> SourceComparison.checkComparable(stream, page.head()));
         if (stream.listRules().size() > 1) {
             throw new ServiceException(
@@ -140,18 +158,27 @@ final class RangeComparison {
                 .map(IndexPage.IndexedDocument::key)
                 .collect(Collectors.toSet());
         var compared = new KeyRange(
-                range.start(), addExpectedRows(matcher, new KeyRange(range.start(), pagesEnd), chunk, skippedKeys));
+                range.start(),
+                addExpectedRows(matcher, new KeyRange(range.start(), pagesEnd), chunk, skippedKeys, onRow));
         pages.stream()
                 .flatMap(page -> page.documents().stream())
                 .filter(document -> compared.containsKey(document.key()) && !skippedKeys.contains(document.key()))
                 .forEach(document -> Maps.filterKeys(
                                 IndexRecords.decodeRows(document.indexRecord()), row -> rules.fillsBucket(row.bucket()))
-                        .forEach((row, hash) -> matcher.addStoredRow(row.bucket(), row.rowKey(), hash)));
+                        .forEach((row, hash) -> {
+                            matcher.addStoredRow(row.bucket(), row.rowKey(), hash);
+                            onRow.accept(row.rowKey(), document.key());
+                        }));
         return compared.end();
     }
 
     /** Returns the end of {@code range}, or the first key that exceeds the limit of rows. */
-    private DocumentKey addExpectedRows(RowMatcher matcher, KeyRange range, Chunk chunk, Set<DocumentKey> skippedKeys) {
+    private DocumentKey addExpectedRows(
+            RowMatcher matcher,
+            KeyRange range,
+            Chunk chunk,
+            Set<DocumentKey> skippedKeys,
+            BiConsumer<Bytes, DocumentKey> onRow) {
         DocumentEvaluator evaluator = SourceComparison.createEvaluator(rules);
         int rowCount = 0;
         for (Chunk.ScannedDocument scanned : chunk.documents()) {
@@ -165,6 +192,7 @@ final class RangeComparison {
                     .evaluateDocument(collection, scanned.key(), scanned.document())
                     .rows()) {
                 matcher.addExpectedRow(row.bucket(), row.rowKey(), row.hash(), collection, scanned.key());
+                onRow.accept(row.rowKey(), scanned.key());
                 rowCount++;
             }
         }

@@ -104,6 +104,10 @@ final class RowMatcher implements AutoCloseable {
                         identity, new Origin(reader.readString(), DocumentKey.readFrom(reader)), storedHash));
     }
 
+    static Bytes getRowKey(Bytes identity) {
+        return new BinaryReader(identity).readBytes();
+    }
+
     private static String describeRow(Bytes identity) {
         var reader = new BinaryReader(identity);
         RowKey key = RowKey.decode(reader.readBytes());

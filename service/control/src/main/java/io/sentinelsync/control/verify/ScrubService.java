@@ -11,11 +11,13 @@ import io.sentinelsync.core.PeriodicTasks;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.replicator.service.ReplicatorClient;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.Source;
 import io.sentinelsync.stream.feed.Feeds;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +48,9 @@ public final class ScrubService implements AutoCloseable {
             }
 
             @Override
-            public CompletableFuture<?> requestRescan(StreamId streamId, String collection, String difference) {
-                return replicator.requestRescan(streamId, collection, difference);
+            public CompletableFuture<?> requestRescan(
+                    StreamId streamId, String collection, @Nullable DocumentKey key, String difference) {
+                return replicator.requestRescan(streamId, collection, key, difference);
             }
         };
         scrubber = new Scrubber(cluster.metadata(), events, meters, source, feeds, access, database, schedule);

@@ -8,6 +8,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.Metadata;
 import io.sentinelsync.cluster.metadata.MetadataView;
 import io.sentinelsync.cluster.metadata.StreamRecord;
+import io.sentinelsync.control.verify.RangeComparison.Difference;
 import io.sentinelsync.control.verify.ScrubProgress.Position;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
@@ -21,10 +22,12 @@ import io.sentinelsync.source.Source;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.feed.Feeds;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.bson.BsonDocument;
@@ -33,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds rows that differ from the source because no event reported a change, and makes their stream rescan the collection. It
+ * Finds rows that differ from the source because no event reported a change, and makes their stream read them again. It
  * runs on the coordinator, and reads each range once for all streams. No checkpoint or answer depends on it. Not thread-safe.
  *
  * <p>I14: It requests a rescan only for a row that differs from a current read of the source, and that has no operation from before
@@ -53,7 +56,8 @@ final class Scrubber {
     interface StreamAccess {
         CompletableFuture<IndexPage> readIndexPage(IndexPage.Request request);
 
-        CompletableFuture<?> requestRescan(StreamId streamId, String collection, String difference);
+        CompletableFuture<?> requestRescan(
+                StreamId streamId, String collection, @Nullable DocumentKey key, String difference);
     }
 
     private final Metadata metadata;
@@ -70,6 +74,9 @@ final class Scrubber {
 
     /** The time of the first of the consecutive failures of each stream, or of the reads of a collection. */
     private final Map<StreamId, Long> streamFailureMillis = new HashMap<>();
+
+    /** The streams that have repaired one document of the current collection in this pass. */
+    private final Set<StreamId> keyRepairStreams = new HashSet<>();
 
     private @Nullable Long readFailureMillis;
     private NavigableSet<String> collections = new TreeSet<>();
@@ -194,6 +201,7 @@ final class Scrubber {
         if (!collection.equals(progress.position().collection())) {
             progress = progress.advanceTo(Position.atStartOf(collection), 0, 0);
             readSize = new ScrubReadSize();
+            keyRepairStreams.clear();
             lastKey = null;
             remainingDocumentCount = null;
         }
@@ -332,7 +340,7 @@ final class Scrubber {
         return skippedCount;
     }
 
-    /** A rescan compares the whole collection, so a stream gets at most one for each collection and pass. */
+    /** Repairs the first differing document of a collection alone. A second one suggests more, so the stream rescans the collection, once in each pass. */
     private void compareStream(StreamRecord stream, String collection, Chunk chunk, long nowMillis)
             throws InterruptedException {
         SyncRules rules = compileRules(stream);
@@ -340,12 +348,27 @@ final class Scrubber {
                 || progress.position().repairedStreams().contains(stream.id())) {
             return;
         }
-        Optional<String> difference = new RangeComparison(
-                        source, feeds, access::readIndexPage, stream, rules, collection)
-                .findDifference(chunk);
+        var comparison = new RangeComparison(source, feeds, access::readIndexPage, stream, rules, collection);
+        Optional<Difference> difference = comparison.findDifference(chunk);
+        DocumentKey key = difference.map(Difference::key).orElse(null);
+        if (key != null
+                && !keyRepairStreams.contains(stream.id())
+                && metadata.getView().isEnabled(FeatureLevel.LEVEL_7)) {
+            access.requestRescan(
+                            stream.id(),
+                            collection,
+                            key,
+                            difference.orElseThrow().description())
+                    .join();
+            differenceCounter.increment();
+            keyRepairStreams.add(stream.id());
+            // The first comparison has ended at that difference.
+            difference = comparison.findDifference(chunk);
+        }
         streamFailureMillis.remove(stream.id());
         if (difference.isPresent()) {
-            access.requestRescan(stream.id(), collection, difference.get()).join();
+            access.requestRescan(stream.id(), collection, null, difference.get().description())
+                    .join();
             differenceCounter.increment();
             progress = progress.advanceTo(progress.position().withRepairedStream(stream.id()), 0, 0);
             saveProgress(nowMillis);

@@ -75,6 +75,9 @@ final class ScrubModel implements Scrubber.StreamAccess {
     /** Each entry is {@code streamId/collection}. */
     final List<String> rescans = new ArrayList<>();
 
+    /** Those of {@link #rescans} that cover a whole collection instead of one document. */
+    final List<String> wholeRescans = new ArrayList<>();
+
     final Set<String> unreadableCollections = new HashSet<>();
     final Set<StreamId> stalledStreams = new HashSet<>();
     final Map<ShardId, Shard> shards = new LinkedHashMap<>();
@@ -208,14 +211,23 @@ final class ScrubModel implements Scrubber.StreamAccess {
     }
 
     @Override
-    public CompletableFuture<?> requestRescan(StreamId streamId, String collection, String difference) {
+    public CompletableFuture<?> requestRescan(
+            StreamId streamId, String collection, DocumentKey key, String difference) {
         rescans.add(streamId + "/" + collection);
+        if (key == null) {
+            wholeRescans.add(streamId + "/" + collection);
+        }
         publishCheckpoint();
         shards.values().stream()
                 .filter(shard -> shard.stream.id().equals(streamId))
                 .forEach(shard -> {
-                    shard.rescanCollection(collection);
-                    shard.resnapshotCount++;
+                    if (key == null) {
+                        shard.rescanCollection(collection);
+                        shard.resnapshotCount++;
+                    } else {
+                        Bytes indexKey = IndexKeys.encodeDocumentKey(collection, key);
+                        shard.applyDocument(indexKey, documents.get(indexKey));
+                    }
                 });
         return CompletableFuture.allOf();
     }

@@ -82,6 +82,7 @@ class ScrubberTest {
         runPass();
 
         assertThat(model.rescans).containsExactly("1/" + collection, "2/" + collection);
+        assertThat(model.wholeRescans).isEmpty();
         assertThat(model.hasConverged()).isTrue();
     }
 
@@ -147,6 +148,7 @@ class ScrubberTest {
         startScrubber(new Random(0), 10);
         model.maxChunkDocumentCount = 2;
         model.writeDocument("jobs", 0, "other", 0, false);
+        model.writeDocument("jobs", 1, "other", 0, false);
         runUntil(() -> model.rescans.size() == 2);
 
         scrubber = createScrubber();
@@ -155,6 +157,24 @@ class ScrubberTest {
         assertThat(model.rescans).hasSize(2);
 
         runPass();
+        assertThat(model.hasConverged()).isTrue();
+    }
+
+    @Test
+    void repairsOneDocumentInEachPassAndRescansCollectionAtSecond() throws InterruptedException {
+        startScrubber(new Random(0), 10);
+        model.maxChunkDocumentCount = 2;
+        for (int version = 1; version <= 2; version++) {
+            model.writeDocument("parts", 0, "other", version, false);
+            runPass();
+            assertThat(model.hasConverged()).isTrue();
+        }
+        assertThat(model.wholeRescans).isEmpty();
+
+        List.of(0, 5, 9).forEach(id -> model.writeDocument("jobs", id, "other", 0, false));
+        runPass();
+
+        assertThat(model.wholeRescans).containsExactly("1/jobs", "2/jobs");
         assertThat(model.hasConverged()).isTrue();
     }
 

@@ -35,6 +35,11 @@ public final class IndexKeys {
     public static final Bytes SWEEP_POSITIONS = Bytes.wrap(new byte[] {STATE, 21});
     private static final byte CHECKPOINT = 12;
 
+    /** Needs feature level 7. */
+    public static final Bytes SUSPECTS_START = Bytes.wrap(new byte[] {STATE, 30});
+
+    public static final Bytes SUSPECTS_END = Bytes.wrap(new byte[] {STATE, 31});
+
     private static final Bytes REFERENCE_KEY_PREFIX = Bytes.wrap(new byte[] {STATE, 9});
     private static final Bytes DOCUMENTS_START = Bytes.wrap(new byte[] {DOCUMENT});
     public static final Bytes REJECTIONS_START = Bytes.wrap(new byte[] {REJECTION});
@@ -71,6 +76,11 @@ public final class IndexKeys {
     /** Returns the key that exists while the record at {@code indexKey} satisfies {@link IndexRecords#isDisputed}. */
     public static Bytes toDisputeKey(Bytes indexKey) {
         return replaceType(indexKey, DISPUTE);
+    }
+
+    /** Returns the key that exists until the stream has read the document at {@code indexKey} again. */
+    public static Bytes toSuspectKey(Bytes indexKey) {
+        return new BinaryWriter().writeRaw(SUSPECTS_START).writeRaw(indexKey).toBytes();
     }
 
     private static Bytes replaceType(Bytes indexKey, byte type) {

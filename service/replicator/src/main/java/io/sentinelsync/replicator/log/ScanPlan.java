@@ -37,6 +37,9 @@ public record ScanPlan(
 
     private static final int MAX_BLOCK_COUNT = 1 << 20;
 
+    /** The keys of one channel are read one after another, and a checkpoint waits for the last. */
+    private static final int REPAIR_CHANNEL_COUNT = 4 * CHANNEL_COUNT;
+
     /** Version 1 has no channels. */
     private static final int FORMAT_VERSION = 2;
 
@@ -96,6 +99,11 @@ public record ScanPlan(
     public static int deriveChannel(int channel, int seed, int index) {
         int block = 2 * (1 + Math.floorMod(seed / CHANNEL_COUNT, MAX_BLOCK_COUNT)) + channel / CHANNEL_COUNT % 2;
         return block * CHANNEL_COUNT + Math.floorMod((long) seed + index, CHANNEL_COUNT);
+    }
+
+    /** Returns a channel above those of both kinds of scans. It depends only on {@code indexKey}, so that streams share the key's read. */
+    public static int getRepairChannel(Bytes indexKey) {
+        return 2 * (1 + MAX_BLOCK_COUNT) * CHANNEL_COUNT + Math.floorMod(indexKey.computeHash(), REPAIR_CHANNEL_COUNT);
     }
 
     public static ScanPlan readFrom(IndexReader index) {

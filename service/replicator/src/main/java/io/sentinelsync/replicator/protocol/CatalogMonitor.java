@@ -10,6 +10,7 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.replicator.log.ReloadState;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
+import io.sentinelsync.replicator.log.SuspectKey.Cause;
 import io.sentinelsync.sentinel.SentinelDocument;
 import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.CatalogCheck;
@@ -168,6 +169,18 @@ final class CatalogMonitor {
         }
     }
 
+    /**
+     * Scans {@code collection} in the background like a new one, so that a difference re-snapshots it. On a source with silent changes,
+     * checkpoints would wait for that scan, so it is left to the scrubber. Returns whether the plan has changed.
+     */
+    boolean verifyCollection(String collection, long nowNanos) {
+        if (pollHealth.hasSilentChanges() || !catalog.clearIdentities(List.of(collection))) {
+            return false;
+        }
+        restartPoll(nowNanos);
+        return true;
+    }
+
     void discardUnconfirmedReads(long nowNanos) {
         answers.discardUnconfirmedChecks();
         restartPoll(nowNanos);
@@ -205,7 +218,7 @@ final class CatalogMonitor {
     }
 
     /** Applies a source write to the sequencer and to the scans in progress. */
-    void applyChange(EvaluatedDocument document) {
+    void applyChange(EvaluatedDocument document, KeyRepairer repairer) {
         if (reloads.observeChange(document)) {
             return;
         }
@@ -217,33 +230,37 @@ final class CatalogMonitor {
         boolean wasIndexed =
                 pollHealth.hasSilentChanges() ? answers.applyChange(document) : sequencer.applyChange(document);
         if (wasIndexed && document.isInsert()) {
-            observeRepeatedInsert(document, insertsReferenceKey);
+            observeRepeatedInsert(document, insertsReferenceKey, repairer);
         }
     }
 
     /**
      * Reports the insert of a key that the index had. Unless a snapshot has yet to scan that key, the source has removed it
      * without an event, as DocumentDB's {@code $out} does before it inserts its result, and can have removed others. A
-     * reference key is not stale even before its scan.
+     * reference key is not stale even before its scan. On a sharded MongoDB, a marked delete can follow and explain the insert.
      */
-    private void observeRepeatedInsert(EvaluatedDocument document, boolean isReferenceKey) {
+    private void observeRepeatedInsert(EvaluatedDocument document, boolean isReferenceKey, KeyRepairer repairer) {
         String collection = document.collection();
-        if (sequencer.getState() == StreamState.STREAMING
+        boolean isVerified = sequencer.getState() == StreamState.STREAMING
                 || (catalog.hasIdentity(collection)
-                        && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null))) {
+                        && (isReferenceKey || ranges.findRange(collection, document.indexKey()) == null));
+        boolean canBeReordered = !pollHealth.hasReply() || !pollHealth.hasSilentChanges();
+        if (isVerified && !(canBeReordered && repairer.markKey(document.indexKey(), Cause.REPEATED_INSERT))) {
             markReplaced(collection);
         }
     }
 
-    /** Rescans the collection if the index has the key, unless a snapshot has yet to verify it. */
-    void observePossibleDelete(StreamEvent.PossibleDelete delete) {
+    /** Makes {@code repairer} verify the key if the index has it, unless a snapshot has yet to do so. */
+    void observePossibleDelete(StreamEvent.PossibleDelete delete, KeyRepairer repairer) {
         PendingRange range = ranges.findRange(delete.collection(), delete.indexKey());
         if (range != null) {
             chunks.discardChannel(range.channel());
         }
         boolean isVerified = sequencer.getState() == StreamState.STREAMING
                 || (range == null && catalog.hasIdentity(delete.collection()));
-        if (isVerified && index.readValue(delete.indexKey()) != null) {
+        if (isVerified
+                && index.readValue(delete.indexKey()) != null
+                && !repairer.markKey(delete.indexKey(), Cause.POSSIBLE_DELETE)) {
             markReplaced(delete.collection());
         }
     }

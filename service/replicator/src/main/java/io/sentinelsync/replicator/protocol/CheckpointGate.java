@@ -13,6 +13,8 @@ import java.util.Deque;
  * follow before the bump. The checkpoint would show that write beside the removed rows (P2). The stream keeps applying events while a proposal
  * waits, because the check needs them. Their operations have higher IDs than the proposal (I5), so they stay unpublished.
  *
+ * <p>On any source, a proposal also waits until {@link KeyRepairer} has verified the keys that were suspect at its event.
+ *
  * <p>One check covers all earlier proposals. Only a proposal that the caller {@link #requireCheckpoint requires} starts a check, because each
  * check causes a further sentinel event.
  *
@@ -35,6 +37,7 @@ final class CheckpointGate {
 
     private final Sequencer sequencer;
     private final CheckpointRecorder recorder;
+    private final SuspectCounters suspects;
     private final long keepaliveNanos;
 
     /** In ascending order. */
@@ -56,9 +59,15 @@ final class CheckpointGate {
     /** Later sentinel events follow a listing of only scanned collections, which has followed the lift of this generation. */
     private long listedGeneration;
 
-    CheckpointGate(Sequencer sequencer, CheckpointRecorder recorder, long keepaliveNanos, long nowNanos) {
+    CheckpointGate(
+            Sequencer sequencer,
+            CheckpointRecorder recorder,
+            SuspectCounters suspects,
+            long keepaliveNanos,
+            long nowNanos) {
         this.sequencer = sequencer;
         this.recorder = recorder;
+        this.suspects = suspects;
         this.keepaliveNanos = keepaliveNanos;
         requiredAtNanos = nowNanos;
     }
@@ -79,7 +88,7 @@ final class CheckpointGate {
      * That generation is 0 if the event is the first checkpoint above no fence.
      */
     void proposeCheckpoint(SentinelDocument sentinel, long passedGeneration, long nowNanos) {
-        withdrawIfScanStarted();
+        withdrawInvalidProposals();
         boolean isUnlisted = passedGeneration > listedGeneration && sequencer.hasUnlistedCollections();
         boolean isFirstListed =
                 !isUnlisted && !proposals.isEmpty() && proposals.getLast().isUnlisted();
@@ -100,9 +109,17 @@ final class CheckpointGate {
         updateAwaitedCheck();
     }
 
-    /** Returns whether a required proposal waits for its check. */
+    /** Returns whether a required proposal waits for its check, or {@link #isAwaitingRepair}. */
     boolean isAwaitingCheck() {
-        return sequencer.isCheckAwaited(0);
+        return sequencer.isCheckAwaited(0) || isAwaitingRepair();
+    }
+
+    /** Returns whether only suspect keys delay the oldest proposal, so that a further sentinel event would be delayed too. */
+    boolean isAwaitingRepair() {
+        Proposal oldest = proposals.peek();
+        return oldest != null
+                && oldest.counter() <= sequencer.getCheckedCounter()
+                && !suspects.isVerified(oldest.counter());
     }
 
     /** Returns whether the last required checkpoint is not published. Unless {@link #isAwaitingCheck}, it needs a further sentinel event. */
@@ -131,9 +148,11 @@ final class CheckpointGate {
 
     /** Makes checkpoints of the proposals that a check has covered, and returns whether there was one. */
     boolean publishProposals(long checkpointLowerBound) {
-        withdrawIfScanStarted();
+        withdrawInvalidProposals();
         long previousCounter = publishedCounter;
-        while (!proposals.isEmpty() && proposals.element().counter() <= sequencer.getCheckedCounter()) {
+        while (!proposals.isEmpty()
+                && proposals.element().counter() <= sequencer.getCheckedCounter()
+                && !isAwaitingRepair()) {
             Proposal proposal = proposals.remove();
             long id = CheckpointIds.fromCounter(proposal.counter());
             listedGeneration = Math.max(listedGeneration, proposal.fenceGeneration());
@@ -159,10 +178,15 @@ final class CheckpointGate {
         }
     }
 
-    private void withdrawIfScanStarted() {
+    private void withdrawInvalidProposals() {
         if (scanStartCount != sequencer.getScanStartCount()) {
             scanStartCount = sequencer.getScanStartCount();
             withdrawProposals();
+        }
+        long lastValidCounter = suspects.takeLastValidCounter();
+        while (!proposals.isEmpty() && proposals.getLast().counter() > lastValidCounter) {
+            proposals.removeLast();
+            sequencer.setAwaitedCheckCounter(0);
         }
     }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The sentinel that the worker read with the chunk must also arrive as an event before that barrier. Its nonce is random,
  * so this proves that the worker read the stream's own database and history, which a counter alone does not.
  *
- * <p>That also holds on a sharded source, whose cursor replaces the insert or delete of a duplicate {@code _id} by a discontinuity.
+ * <p>That also holds on a sharded source, whose cursor marks the insert or delete of a duplicate {@code _id} for {@link KeyRepairer}.
  * See service/source/README.md#duplicate-ids.
  */
 final class ChunkScan {
@@ -90,6 +90,11 @@ final class ChunkScan {
         if (phase == Phase.READING || containsKey(indexKey)) {
             touchedKeys.add(indexKey);
         }
+    }
+
+    /** Requires a digest. */
+    void touchKeys(NavigableSet<Bytes> indexKeys) {
+        touchedKeys.addAll(indexKeys.subSet(start, end));
     }
 
     /** Stops accepting a chunk of {@code collections}, and returns whether the scan can still yield another. */

@@ -9,6 +9,7 @@ import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.index.IndexOverlay;
 import io.sentinelsync.replicator.log.ScanPlan;
 import io.sentinelsync.replicator.log.ScanPlan.PendingRange;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,10 @@ final class ChunkScheduler {
     /** Shared with a sibling, because {@link ReferenceKey} compares the IDs of both. */
     private AtomicLong lastScanId = new AtomicLong();
 
+    /** The keys whose differences no merge applies. */
+    private NavigableSet<Bytes> skippedKeys = Collections.emptyNavigableSet();
+
+    private boolean allowsMoves = true;
     private long digestBytesPerDocument = 64;
     private int changesSinceCount;
 
@@ -104,6 +110,27 @@ final class ChunkScheduler {
         var sibling = new ChunkScheduler(otherRanges, index, barriers, effects, otherFailures);
         sibling.lastScanId = lastScanId;
         return sibling;
+    }
+
+    /** Returns a sibling for ranges of single keys, which stay on their channels. */
+    ChunkScheduler createKeyScheduler(PendingRanges keyRanges, FailureStreak keyFailures) {
+        ChunkScheduler sibling = createSibling(keyRanges, keyFailures);
+        sibling.allowsMoves = false;
+        return sibling;
+    }
+
+    /** {@code keys} is a view. Whoever removes a key from it must call {@link #touchKey}. */
+    void setSkippedKeys(NavigableSet<Bytes> keys) {
+        skippedKeys = keys;
+    }
+
+    /** Reports that the index has the latest rows of {@code indexKey}, which no chunk that was requested so far may replace. */
+    void touchKey(Bytes indexKey) {
+        PendingRange range = ranges.findRange(IndexKeys.decodeCollection(indexKey), indexKey);
+        ChunkScan scan = range == null ? null : scans.get(range.channel());
+        if (scan != null) {
+            scan.touchKey(indexKey);
+        }
     }
 
     boolean hasScan(long scanId) {
@@ -167,7 +194,9 @@ final class ChunkScheduler {
     }
 
     private boolean acceptsMoves() {
-        return ranges.getCount() < MAX_RANGE_COUNT && ranges.getChannels().size() < MAX_CHANNEL_COUNT;
+        return allowsMoves
+                && ranges.getCount() < MAX_RANGE_COUNT
+                && ranges.getChannels().size() < MAX_CHANNEL_COUNT;
     }
 
     private boolean admitTailRead(String collection) {
@@ -304,6 +333,7 @@ final class ChunkScheduler {
     ChunkScan findMergeableScan() {
         for (ChunkScan scan : scans.values()) {
             if (scan.isMergeable(barriers)) {
+                scan.touchKeys(skippedKeys);
                 return scan;
             }
         }

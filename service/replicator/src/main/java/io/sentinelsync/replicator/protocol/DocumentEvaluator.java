@@ -151,16 +151,25 @@ public final class DocumentEvaluator {
             } else if (event instanceof ChangeEvent.SentinelChange change) {
                 evaluated.add(parseSentinel(change));
             } else if (event instanceof ChangeEvent.Discontinuity discontinuity) {
-                evaluated.add(new StreamEvent.Discontinuity(
-                        discontinuity.reason(),
-                        discontinuity.endsCursor() ? List.of() : discontinuity.collections(),
-                        discontinuity.collections().contains(SentinelStore.COLLECTION),
-                        discontinuity.isDrop()));
+                evaluated.add(evaluateDiscontinuity(discontinuity));
             } else {
                 evaluated.add(new StreamEvent.Reopened());
             }
         }
         return evaluated;
+    }
+
+    private static StreamEvent evaluateDiscontinuity(ChangeEvent.Discontinuity event) {
+        var discontinuity = new StreamEvent.Discontinuity(
+                event.reason(),
+                event.endsCursor() ? List.of() : event.collections(),
+                event.collections().contains(SentinelStore.COLLECTION),
+                event.isDrop());
+        DocumentKey key = event.findKey();
+        return key == null
+                ? discontinuity
+                : new StreamEvent.KeyMark(
+                        IndexKeys.encodeDocumentKey(event.collections().get(0), key), discontinuity);
     }
 
     private StreamEvent evaluateChange(ChangeEvent.DocumentChange change) {

@@ -85,9 +85,9 @@ final class EntryAppender {
 
     /**
      * Appends an entry for answers, checkpoint records, data or a keepalive. Returns whether one is due that needs a sentinel event first.
-     * Data needs none while a checkpoint awaits its check.
+     * Data needs none while a checkpoint {@code isAwaitingCheck}.
      */
-    boolean appendIfDue(long nowNanos) {
+    boolean appendIfDue(boolean isAwaitingCheck, long nowNanos) {
         boolean hasData = sequencer.hasDataToPublish() || sequencer.hasDataAfterCheckpoint();
         boolean isDataDue = hasData && pacer.checkDataDue(nowNanos);
         boolean isKeepaliveDue = position.hasPosition() && pacer.isKeepaliveDue(nowNanos);
@@ -98,7 +98,7 @@ final class EntryAppender {
         if (isEntryDue && log.canAppendCheckpoint()) {
             appendEntry(nowNanos);
         }
-        return !isEntryDue && ((isDataDue && !sequencer.isCheckAwaited(0)) || isKeepaliveDue);
+        return !isEntryDue && ((isDataDue && !isAwaitingCheck) || isKeepaliveDue);
     }
 
     void appendIfFull(long nowNanos) {

@@ -47,6 +47,7 @@ final class SnapshotScanner {
     private final CatalogMonitor monitor;
     private final StagedScanner staged;
     private final RetiredRowSweeper sweeper;
+    private final KeyRepairer repairer;
 
     /** The collections with new ranges for which no chunk has been requested. */
     private final Set<String> unstartedScans = new TreeSet<>();
@@ -87,6 +88,8 @@ final class SnapshotScanner {
                 settings, shardCount, appliedIndex, index, sequencer, barriers, catalog, ranges, chunks, effects);
         staged = new StagedScanner(
                 settings, layout, shardCount, appliedIndex, index, sequencer, barriers, monitor, chunks, effects);
+        repairer = new KeyRepairer(
+                settings, appliedIndex, sequencer, catalog, monitor, ranges, chunks, staged.getChunks(), effects);
         reason = plan.reason();
         estimatedDocumentCount = plan.estimatedDocumentCount();
         scannedDocumentCount = plan.scannedDocumentCount();
@@ -99,6 +102,10 @@ final class SnapshotScanner {
 
     StagedScanner getStaged() {
         return staged;
+    }
+
+    KeyRepairer getRepairer() {
+        return repairer;
     }
 
     RetiredRowSweeper getSweeper() {
@@ -158,6 +165,7 @@ final class SnapshotScanner {
         Set<String> collections = listCollections();
         monitor.postponeScans(collections);
         rescanCollections(collections, nowNanos);
+        repairer.removeCollections(collection -> true);
         discardReads(nowNanos);
         readFailures.recordSuccess();
         monitor.observeLostPosition();
@@ -184,9 +192,15 @@ final class SnapshotScanner {
             catalog.markIndexed(range.collection());
             hasLostProgress = true;
         }
+        repairer.removeCollections(scope::contains);
         monitor.observeRescan(hasLostProgress, nowNanos);
         isPlanChanged |= hasLostProgress;
         return hasLostProgress;
+    }
+
+    /** See {@link CatalogMonitor#verifyCollection}. */
+    void verifyCollection(String collection, long nowNanos) {
+        isPlanChanged |= monitor.verifyCollection(collection, nowNanos);
     }
 
     /** With {@code isNewSnapshot}, the progress counts start again from the ranges that remain. */
@@ -209,6 +223,7 @@ final class SnapshotScanner {
     void discardReads(long nowNanos) {
         chunks.discardScans();
         staged.discardReads();
+        repairer.getChunks().discardScans();
         monitor.discardUnconfirmedReads(nowNanos);
     }
 
@@ -217,6 +232,7 @@ final class SnapshotScanner {
         if (layout.isStaging()) {
             staged.getChunks().observeSentinel(sentinel.getId(), nowNanos);
         }
+        repairer.observeSentinel(sentinel.getId(), nowNanos);
         monitor.observeSentinel(sentinel, nowNanos);
     }
 
@@ -252,7 +268,7 @@ final class SnapshotScanner {
         if (staged.getChunks().hasScan(scanId)) {
             staged.completeRead(scanId, digest, nowNanos);
         } else {
-            chunks.completeRead(scanId, digest, catalog, nowNanos);
+            selectScheduler(scanId).completeRead(scanId, digest, catalog, nowNanos);
         }
     }
 
@@ -261,18 +277,25 @@ final class SnapshotScanner {
     }
 
     boolean hasUnmergedPage(long scanId) {
-        return chunks.hasUnmergedPage(scanId) || staged.getChunks().hasUnmergedPage(scanId);
+        return selectScheduler(scanId).hasUnmergedPage(scanId);
     }
 
     void completeComparison(long scanId, ChunkComparison.Page page) {
-        (staged.getChunks().hasScan(scanId) ? staged.getChunks() : chunks).completeComparison(scanId, page);
+        selectScheduler(scanId).completeComparison(scanId, page);
+    }
+
+    private ChunkScheduler selectScheduler(long scanId) {
+        if (repairer.getChunks().hasScan(scanId)) {
+            return repairer.getChunks();
+        }
+        return staged.getChunks().hasScan(scanId) ? staged.getChunks() : chunks;
     }
 
     void failScan(long scanId, Throwable failure, long nowNanos) {
         if (staged.getChunks().hasScan(scanId)) {
             staged.failScan(scanId, failure, nowNanos);
         } else {
-            chunks.failScan(scanId, failure, nowNanos);
+            selectScheduler(scanId).failScan(scanId, failure, nowNanos);
         }
     }
 

@@ -1,11 +1,16 @@
 package io.sentinelsync.replicator.protocol;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.CursorSupervisor;
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.index.IndexKeys;
 import io.sentinelsync.replicator.log.Reason;
+import io.sentinelsync.replicator.log.SuspectKey.Cause;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.StreamState;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +29,10 @@ public final class SnapshotTransitions {
     private final LogWriter log;
     private final StreamEffects effects;
     private final EntryAppender entries;
+
+    /** The collections for whose marks this leader has recorded an event. */
+    private final Set<String> repairedCollections = new HashSet<>();
+
     private @Nullable RulesChange rulesChange;
     private long rulesBarrierIndex;
 
@@ -87,6 +96,32 @@ public final class SnapshotTransitions {
             log.recordOnCommit(beginResnapshot() ? describeResnapshot(reason) : reason);
             scanner.setReason(reason, isStreaming);
             entries.appendEntry(nowNanos);
+        }
+    }
+
+    /** Reads the document at {@code indexKey} again. Returns false if the caller must rescan its collection instead. */
+    boolean repairKey(Bytes indexKey, String cause) {
+        boolean isMarked = scanner.getRepairer().markKey(indexKey, Cause.MARK);
+        if (isMarked && repairedCollections.add(IndexKeys.decodeCollection(indexKey))) {
+            log.recordOnCommit(Reason.of(
+                    ReplicatorError.KEY_REPAIR_STARTED,
+                    "The stream reads %s again, and reports no further documents of its collection. %s"
+                            .formatted(IndexKeys.decodeDocumentKey(indexKey), cause)));
+        }
+        return isMarked;
+    }
+
+    /** Repairs a {@code difference} that the scrubber has found in the document with {@code key}, or in several if that is null. */
+    void repairDifference(String collection, @Nullable DocumentKey key, String difference, long nowNanos) {
+        String cause = "The scrubber found a change of the source that no event reported: %s.".formatted(difference);
+        if (key != null && scanner.getRepairer().markKey(IndexKeys.encodeDocumentKey(collection, key), Cause.MARK)) {
+            // One change without an event suggests others.
+            scanner.verifyCollection(collection, nowNanos);
+            log.recordOnCommit(
+                    Reason.of(ReplicatorError.KEY_REPAIR_STARTED, cause + " The stream reads that document again."));
+            entries.appendEntry(nowNanos);
+        } else {
+            rescanCollections(List.of(collection), Reason.of(ReplicatorError.SCRUB_FOUND_DIFFERENCE, cause), nowNanos);
         }
     }
 

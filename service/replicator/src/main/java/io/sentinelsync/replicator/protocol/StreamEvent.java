@@ -13,6 +13,7 @@ public sealed interface StreamEvent
         permits EvaluatedDocument,
                 StreamEvent.Sentinel,
                 StreamEvent.Discontinuity,
+                StreamEvent.KeyMark,
                 StreamEvent.PossibleDelete,
                 StreamEvent.Reopened {
     /**
@@ -36,6 +37,9 @@ public sealed interface StreamEvent
             return new BinaryWriter().writeStrings(collections).toBytes().computeHash();
         }
     }
+
+    /** A discontinuity that concerns only the document at {@code indexKey}. It counts in a position like {@code discontinuity}. */
+    record KeyMark(Bytes indexKey, Discontinuity discontinuity) implements StreamEvent {}
 
     /** The document may have been deleted while its collection had another name. Cursors can differ in these, so no position counts them. */
     record PossibleDelete(String collection, Bytes indexKey) implements StreamEvent {}

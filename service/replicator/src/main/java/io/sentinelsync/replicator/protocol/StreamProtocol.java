@@ -3,6 +3,7 @@ package io.sentinelsync.replicator.protocol;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.ShardId;
 import io.sentinelsync.ingest.protocol.CursorSupervisor;
@@ -22,6 +23,7 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.sentinel.SentinelVerdict;
 import io.sentinelsync.sentinel.StreamFence;
 import io.sentinelsync.source.CatalogCheck;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.SourceError;
 import io.sentinelsync.source.SourceException;
 import io.sentinelsync.stream.StreamState;
@@ -65,6 +67,7 @@ public final class StreamProtocol {
     private final SnapshotTransitions snapshots;
     private final RevisionLayout layout;
     private final StagedScanner staged;
+    private final KeyRepairer repairer;
     private final UnservedWork unservedWork;
     private final SentinelValidator validator;
     private ResourceLimits limits;
@@ -118,12 +121,17 @@ public final class StreamProtocol {
         barriers = new BarrierScheduler(shardId, random, effects);
         fences = new FenceTracker(shardId, barriers);
         recorder = new CheckpointRecorder(shardId, ruleSet, sequencer, appliedIndex, effects);
-        checkpoints = new CheckpointGate(
-                sequencer, recorder, settings.keepaliveInterval().toNanos(), nowNanos);
         dataLossGate = new DataLossGate(sequencer);
         pauseMarker = new PauseMarker(sequencer, appliedIndex, effects);
         scanner = new SnapshotScanner(settings, shardId.getCount(), appliedIndex, index, sequencer, barriers, effects);
         monitor = scanner.getMonitor();
+        repairer = scanner.getRepairer();
+        checkpoints = new CheckpointGate(
+                sequencer,
+                recorder,
+                repairer.getCounters(),
+                settings.keepaliveInterval().toNanos(),
+                nowNanos);
         entries = new EntryAppender(
                 settings, sequencer, position, scanner, recorder, log, effects, () -> this.limits, nowNanos);
         snapshots =
@@ -172,10 +180,12 @@ public final class StreamProtocol {
             } else if (event instanceof StreamEvent.Sentinel sentinel) {
                 handleSentinel(sentinel, nowNanos);
             } else if (event instanceof StreamEvent.Discontinuity discontinuity) {
-                handleDiscontinuity(discontinuity, nowNanos);
+                handleDiscontinuity(discontinuity, null, nowNanos);
+            } else if (event instanceof StreamEvent.KeyMark mark) {
+                handleDiscontinuity(mark.discontinuity(), mark.indexKey(), nowNanos);
             } else if (event instanceof StreamEvent.PossibleDelete delete) {
                 if (!staged.applyPossibleDelete(delete)) {
-                    monitor.observePossibleDelete(delete);
+                    monitor.observePossibleDelete(delete, repairer);
                 }
                 rescanReplacedCollections(nowNanos);
             } else {
@@ -277,18 +287,17 @@ public final class StreamProtocol {
         advanceState(nowNanos);
     }
 
-    /** Re-snapshots {@code collection}, and runs {@code onCommitted} once that is logged. Returns false if the stream is already scanning. */
-    public boolean requestRescan(String collection, String difference, Runnable onCommitted, long nowNanos) {
+    /**
+     * Repairs the document of {@code collection} with {@code key}, or re-snapshots the collection if that is null. Runs {@code onCommitted}
+     * once that is logged. Returns false if the stream is already scanning.
+     */
+    public boolean requestRescan(
+            String collection, @Nullable DocumentKey key, String difference, Runnable onCommitted, long nowNanos) {
         if (sequencer.getState() != StreamState.STREAMING) {
             return false;
         }
         log.addCommitAction(onCommitted);
-        snapshots.rescanCollections(
-                List.of(collection),
-                Reason.of(
-                        ReplicatorError.SCRUB_FOUND_DIFFERENCE,
-                        "The scrubber found a change of the source that no event reported: %s.".formatted(difference)),
-                nowNanos);
+        snapshots.repairDifference(collection, key, difference, nowNanos);
         advanceState(nowNanos);
         return true;
     }
@@ -489,8 +498,9 @@ public final class StreamProtocol {
     private void handleDocument(EvaluatedDocument document, long nowNanos) {
         switch (position.observeChange(document.contentHash(), document.computeCursorIndependentHash())) {
             case APPLY -> {
+                repairer.observeChange(document);
                 if (!staged.applyChange(document)) {
-                    monitor.applyChange(document);
+                    monitor.applyChange(document, repairer);
                 }
                 rescanReplacedCollections(nowNanos);
                 entries.appendIfFull(nowNanos);
@@ -500,7 +510,7 @@ public final class StreamProtocol {
         }
     }
 
-    private void handleDiscontinuity(StreamEvent.Discontinuity event, long nowNanos) {
+    private void handleDiscontinuity(StreamEvent.Discontinuity event, @Nullable Bytes markedKey, long nowNanos) {
         var cause = new ServiceException(ReplicatorError.CHANGE_STREAM_INVALIDATED, event.reason());
         SentinelId last = position.getLastSentinel();
         if (event.removesSentinel() && last != null) {
@@ -521,6 +531,9 @@ public final class StreamProtocol {
                     if (event.isDrop()) {
                         staged.observeDrop(event.collections().get(0));
                     }
+                } else if (markedKey != null && snapshots.repairKey(markedKey, event.reason())) {
+                    sequencer.countChange();
+                    entries.appendIfFull(nowNanos);
                 } else {
                     snapshots.rescanCollections(event.collections(), Reason.fromFailure(cause), nowNanos);
                     monitor.observeDiscontinuity(event, nowNanos);
@@ -638,6 +651,7 @@ public final class StreamProtocol {
         if (!checkpoints.publishProposals(checkpointLowerBound)) {
             return;
         }
+        repairer.observeCheckpoint();
         entries.recordCheckDuration(nowNanos - checkpoints.getPublishedEventNanos());
         boolean isFirstOfTerm = !hasPublishedOwnBarrier
                 && firstBarrierCounter > 0
@@ -664,6 +678,9 @@ public final class StreamProtocol {
     }
 
     private void startReads(SentinelDocument sentinel, long nowNanos) {
+        if (repairer.getChunks().canStartRead(nowNanos)) {
+            repairer.getChunks().startReads(sentinel.getId(), limits, ChunkRequest.Priority.IMMEDIATE, false);
+        }
         boolean isUrgent = sequencer.getState() == StreamState.RESNAPSHOTTING;
         if (!areScansPaused && scanner.canStartRead(nowNanos)) {
             scanner.startReads(sentinel.getId(), limits, isUrgent);
@@ -720,7 +737,10 @@ public final class StreamProtocol {
         if (suspension == null && !areScansPaused) {
             scanner.startComparisons(limits);
         }
-        boolean needsSentinelEvent = entries.appendIfDue(nowNanos);
+        if (suspension == null) {
+            repairer.getChunks().startComparisons(limits);
+        }
+        boolean needsSentinelEvent = entries.appendIfDue(checkpoints.isAwaitingCheck(), nowNanos);
         superviseCursor(nowNanos);
         if (!cursor.isOpen()) {
             return;
@@ -733,6 +753,7 @@ public final class StreamProtocol {
         if (!position.hasPosition()
                 || needsSentinelEvent
                 || needsProposal(nowNanos)
+                || repairer.getChunks().canStartRead(nowNanos)
                 || (!areScansPaused && (scanner.canStartRead(nowNanos) || unservedWork.needsSentinelEvent(nowNanos)))) {
             barriers.requestSentinelEvent();
         }
@@ -774,6 +795,13 @@ public final class StreamProtocol {
     }
 
     private void mergeChunks(long nowNanos) {
+        // Checkpoints wait for a repair, so it is paused only together with the events.
+        while (monitor.getReplacedCollections().isEmpty()
+                && suspension == null
+                && hasAppendCapacity()
+                && repairer.mergeChunk(limits)) {
+            entries.appendIfFull(nowNanos);
+        }
         while (monitor.getReplacedCollections().isEmpty()) {
             boolean canMerge = suspension == null && !areScansPaused && entries.hasCapacityForChunks();
             if (!canMerge || !scanner.mergePage(limits, () -> entries.appendIfFull(nowNanos), nowNanos)) {
@@ -810,6 +838,7 @@ public final class StreamProtocol {
         Reason stall = entries.findStall(nowNanos);
         stall = stall != null ? stall : contact.findStall(nowNanos);
         stall = stall != null ? stall : scanner.findStall(nowNanos);
+        stall = stall != null ? stall : repairer.findStall(nowNanos);
         return stall != null ? stall : monitor.findAnswerStall(nowNanos);
     }
 }

@@ -30,6 +30,7 @@ import io.sentinelsync.replicator.protocol.StreamProtocol;
 import io.sentinelsync.replicator.service.ReplicatorRpc.MemberProbe;
 import io.sentinelsync.sentinel.SentinelEpoch;
 import io.sentinelsync.sentinel.StreamFence;
+import io.sentinelsync.source.DocumentKey;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -171,9 +172,9 @@ final class LeaderTerm implements AutoCloseable {
         });
     }
 
-    CompletableFuture<Boolean> requestRescan(String collection, String difference) {
+    CompletableFuture<Boolean> requestRescan(String collection, @Nullable DocumentKey key, String difference) {
         return runCommand((protocol, onCommitted, nowNanos) ->
-                protocol.requestRescan(collection, difference, onCommitted, nowNanos));
+                protocol.requestRescan(collection, key, difference, onCommitted, nowNanos));
     }
 
     CompletableFuture<Boolean> endReloadWait() {

@@ -18,6 +18,7 @@ import io.sentinelsync.replicator.log.Reason;
 import io.sentinelsync.rpc.RetryPolicy;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.stream.StreamState;
 import java.time.Duration;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects and controls streams from any node. Thread-safe and non-blocking. */
 public final class ReplicatorClient {
@@ -128,14 +130,15 @@ public final class ReplicatorClient {
     }
 
     /**
-     * Makes every shard re-snapshot {@code collection}, and completes when that is logged. Fails like {@link #requestResnapshot}, and
+     * Makes every shard repair the document with {@code key}, or else re-snapshot {@code collection}, and completes when that is logged. Fails like {@link #requestResnapshot}, and
      * if a shard is already scanning. Needs feature level 6.
      */
-    public CompletableFuture<Void> requestRescan(StreamId streamId, String collection, String difference) {
+    public CompletableFuture<Void> requestRescan(
+            StreamId streamId, String collection, @Nullable DocumentKey key, String difference) {
         return sendCommand(
                         streamId,
                         ReplicatorRpc.REQUEST_RESCAN,
-                        shardId -> new ReplicatorRpc.RescanRequest(shardId, collection, difference))
+                        shardId -> ReplicatorRpc.RescanRequest.create(shardId, collection, key, difference))
                 .thenAccept(results -> {
                     if (results.contains(false)) {
                         throw new ServiceException(

@@ -2,6 +2,7 @@ package io.sentinelsync.replicator.service;
 
 import io.sentinelsync.cluster.ClusterClient;
 import io.sentinelsync.cluster.metadata.StreamPlacement;
+import io.sentinelsync.core.Bytes;
 import io.sentinelsync.core.Codec;
 import io.sentinelsync.core.FailureTimeouts;
 import io.sentinelsync.core.Futures;
@@ -13,7 +14,9 @@ import io.sentinelsync.replicator.index.IndexPage;
 import io.sentinelsync.rpc.RpcMethod;
 import io.sentinelsync.rpc.TrafficClass;
 import io.sentinelsync.rules.OutputTable;
+import io.sentinelsync.source.DocumentKey;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +84,27 @@ final class ReplicatorRpc {
             boolean isDiskLow,
             @Nullable Boolean canPublish) {}
 
-    record RescanRequest(ShardId shardId, String collection, String difference) {}
+    /** {@code keyHex} names the only document that differs. Earlier releases omit and ignore it. */
+    record RescanRequest(
+            ShardId shardId,
+            String collection,
+            String difference,
+            @Nullable String keyHex) {
+        static RescanRequest create(ShardId shardId, String collection, @Nullable DocumentKey key, String difference) {
+            return new RescanRequest(
+                    shardId,
+                    collection,
+                    difference,
+                    key == null ? null : HexFormat.of().formatHex(key.bytes().toArray()));
+        }
+
+        @Nullable
+        DocumentKey decodeKey() {
+            return keyHex == null
+                    ? null
+                    : new DocumentKey(Bytes.wrap(HexFormat.of().parseHex(keyHex)));
+        }
+    }
 
     record RejectionQuery(ShardId shardId, List<String> collections) {}
 

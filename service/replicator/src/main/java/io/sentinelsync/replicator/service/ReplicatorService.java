@@ -166,7 +166,8 @@ public final class ReplicatorService implements AutoCloseable {
         rpc.register(
                 ReplicatorRpc.REQUEST_RESCAN,
                 request -> getMember(request.shardId())
-                        .callTerm(term -> term.requestRescan(request.collection(), request.difference())));
+                        .callTerm(term ->
+                                term.requestRescan(request.collection(), request.decodeKey(), request.difference())));
         rpc.register(ReplicatorRpc.PROBE_MEMBER, shardId -> {
             StreamMember member = getMember(shardId);
             long checkpointId = member.getState().head().checkpointId();

@@ -174,7 +174,7 @@ class CheckpointRecorderTest {
             return isRecoveryUnverified;
         });
         recorder = new CheckpointRecorder(SHARD_ID, "default", sequencer, index, effects);
-        gate = new CheckpointGate(sequencer, recorder, Long.MAX_VALUE, 0);
+        gate = new CheckpointGate(sequencer, recorder, new SuspectCounters(), Long.MAX_VALUE, 0);
     }
 
     private void observeCandidates(long firstCounter, long lastCounter) {

@@ -43,9 +43,8 @@ final class ChangeEventParser {
         this.filter = filter;
     }
 
-    /** Returns null for a write to a document that is not replicated. */
-    @Nullable
-    ChangeEvent parseEvent(Bytes event) {
+    /** Adds nothing to {@code events} for a write to a document that is not replicated, and can add a mark before a write. */
+    void parseEvent(Bytes event, List<ChangeEvent> events) {
         Bytes token = null;
         Effect effect = Effect.OTHER;
         BsonScanner namespace = null;
@@ -67,40 +66,57 @@ final class ChangeEventParser {
                 isExcluded = field.getType() == BsonType.BOOLEAN;
             }
         }
-        if (effect == Effect.REORDERED) {
-            return createDiscontinuity(
-                    event,
-                    "A delete and an insert of one _id under different shard keys may have arrived in reverse order");
-        }
-        if (effect == Effect.DUPLICATE_ID) {
-            return createDiscontinuity(
-                    event, "An inserted or deleted _id has another document under a different shard key");
-        }
-        if (effect == Effect.UNVERIFIED_ID) {
-            return createDiscontinuity(
-                    event,
-                    "The source cannot show that an _id was unique at the time of a write. The write is older than"
-                            + " minSnapshotHistoryWindowInSeconds or than the collection's shard key, or no query can name its _id");
-        }
         if (effect == Effect.OTHER || token == null || namespace == null || documentKey == null) {
-            return createDiscontinuity(event, "The source reported an event that is not a document write");
+            events.add(createDiscontinuity(event, "The source reported an event that is not a document write"));
+            return;
         }
         CollectionName collection =
                 getCollectionName(namespace.seekElement("coll").getString());
         BsonScanner id = documentKey.seekElement("_id");
         if (!collection.isSelected()
                 && !(collection.text().equals(SentinelStore.COLLECTION) && id.hasString(SentinelStore.DOCUMENT_ID))) {
-            return null;
-        }
-        if (effect != Effect.DELETE && postImage == null && !isExcluded) {
-            Discontinuity missing = createDiscontinuity(event, MISSING_POST_IMAGE);
-            // An event that names the sentinel's collection would mean that it was dropped or renamed.
-            return collection.isSelected() ? missing : new Discontinuity(missing.reason(), List.of());
+            return;
         }
         Bytes document = effect == Effect.DELETE ? null : postImage;
-        return collection.isSelected()
-                ? new DocumentChange(collection.text(), DocumentKey.fromElement(id), document, effect == Effect.INSERT)
-                : new SentinelChange(new ResumeToken(Bytes.wrap(token.toArray())), document);
+        boolean lacksImage = effect != Effect.DELETE && postImage == null && !isExcluded;
+        String problem = findProblem(effect, lacksImage);
+        if (!collection.isSelected()) {
+            // An event that names the sentinel's collection would mean that it was dropped or renamed.
+            events.add(
+                    problem == null
+                            ? new SentinelChange(new ResumeToken(Bytes.wrap(token.toArray())), document)
+                            : new Discontinuity(
+                                    createDiscontinuity(event, problem).reason(), List.of()));
+            return;
+        }
+        DocumentKey key = DocumentKey.fromElement(id);
+        if (problem != null) {
+            events.add(createMark(createDiscontinuity(event, problem), key));
+        }
+        // A write after a mark is the likely outcome, which lets a stream keep its proposed checkpoints. A reordered or
+        // duplicate
+        // delete most likely leaves the document of the last insert.
+        if (!lacksImage || effect == Effect.UNVERIFIED_ID) {
+            events.add(new DocumentChange(collection.text(), key, document, effect == Effect.INSERT));
+        }
+    }
+
+    /** Returns why a write does not determine its document's rows, or null if it does. */
+    private static @Nullable String findProblem(Effect effect, boolean lacksImage) {
+        return switch (effect) {
+            case REORDERED ->
+                "A delete and an insert of one _id under different shard keys may have arrived in reverse order";
+            case DUPLICATE_ID -> "An inserted or deleted _id has another document under a different shard key";
+            case UNVERIFIED_ID ->
+                "The source cannot show that an _id was unique at the time of a write. The write is older than"
+                        + " minSnapshotHistoryWindowInSeconds or than the collection's shard key, or no query can name its _id";
+            default -> lacksImage ? MISSING_POST_IMAGE : null;
+        };
+    }
+
+    /** Limits {@code discontinuity} to {@code key}, unless no query can name that. */
+    static Discontinuity createMark(Discontinuity discontinuity, DocumentKey key) {
+        return CollectionScanner.isExpressible(key) ? discontinuity.withKey(key) : discontinuity;
     }
 
     static boolean isMissingPostImage(Discontinuity discontinuity) {

@@ -5,13 +5,14 @@ import com.google.common.collect.TreeMultimap;
 import io.sentinelsync.core.Bytes;
 import io.sentinelsync.source.ChangeEvent.DocumentChange;
 import io.sentinelsync.source.DocumentKey;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
 /**
  * Recognizes a document that the application writes both to a selected collection and under another name. The streams receive it as
- * an event of the selected collection, so it needs no scan. The caller must drain the matcher before each sentinel event, at which a
+ * an event of the selected collection, so it needs no further read. The caller must drain the matcher before each sentinel event, at which a
  * stream can publish a checkpoint or replace a delivered document with the result of a scan. Not thread-safe.
  */
 final class DualWriteMatcher {
@@ -49,14 +50,15 @@ final class DualWriteMatcher {
         return retainedBytes >= MAX_RETAINED_BYTES;
     }
 
-    /** Removes all writes. Returns the selected collections that need a scan, by the name of the unmatched write. */
-    Multimap<String, String> drainUnmatchedWrites() {
-        Multimap<String, String> collections = TreeMultimap.create();
-        unmatchedWrites.forEach((key, write) -> collections.put(write.collection(), key.collection()));
+    /** Removes all writes. Returns the unmatched ones, by the selected collection that holds their documents. */
+    Multimap<String, DocumentChange> drainUnmatchedWrites() {
+        Multimap<String, DocumentChange> writes =
+                TreeMultimap.create(Comparator.naturalOrder(), Comparator.comparing(DocumentChange::key));
+        unmatchedWrites.forEach((key, write) -> writes.put(key.collection(), write));
         unmatchedWrites.clear();
         deliveredWrites.clear();
         retainedBytes = 0;
-        return collections;
+        return writes;
     }
 
     private void retainWrite(Map<CollectionKey, DocumentChange> writes, CollectionKey key, DocumentChange write) {

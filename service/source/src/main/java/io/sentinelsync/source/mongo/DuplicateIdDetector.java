@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * that the snapshot already contains is idempotent. Nothing that happens after the batch can hide a duplicate: without that snapshot, or if
  * the collection has changed its shard key since, the writes are {@linkplain ShardEvent#UNVERIFIED_ID marked too}.
  *
- * <p>Two cursors can therefore mark different events. A mark replaces one event, so a stream that replays the other version finds
+ * <p>Two cursors can therefore mark different events. A mark counts in a position, so a stream that replays the other version finds
  * another digest and re-snapshots. See journal/source/sharded-mongodb.md.
  */
 final class DuplicateIdDetector {

@@ -1,5 +1,6 @@
 package io.sentinelsync.source.mongo;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.mongodb.MongoCommandException;
 import io.sentinelsync.core.Bytes;
@@ -182,11 +183,8 @@ final class MongoChangeCursor implements ChangeCursor {
         List<ChangeEvent> events = new ArrayList<>(rawEvents.size());
         for (Bytes rawEvent : rawEvents) {
             repeats.checkEvent(rawEvent);
-            ChangeEvent event = parser.parseEvent(rawEvent);
-            if (event != null) {
-                events.add(event);
-            }
-            if (event instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
+            parser.parseEvent(rawEvent, events);
+            if (Iterables.getLast(events, null) instanceof Discontinuity discontinuity && discontinuity.endsCursor()) {
                 checkOtherMembers(events, discontinuity);
                 failure = new SourceException(SourceError.CHANGE_STREAM_INTERRUPTED, discontinuity.reason());
                 break;

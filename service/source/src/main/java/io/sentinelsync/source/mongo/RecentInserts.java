@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * inserts of an interval between two sentinel events are kept until such a bump, and until the transactions in its listing have ended.
  *
  * <p><b>Invariant:</b> a delete is reported if it arrives after the insert of a document with the same {@code _id} that was inserted
- * later and still exists. A report can be a false positive, which costs a scan. What is kept for an interval depends on no event
+ * later and still exists. A report can be a false positive, which costs a read. What is kept for an interval depends on no event
  * before that interval, so a cursor that resumes at {@link #findOldestStart} reports the same deletes. See
  * journal/source/sharded-mongodb.md.
  */

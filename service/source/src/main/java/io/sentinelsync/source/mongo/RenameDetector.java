@@ -51,7 +51,7 @@ import java.util.stream.Collectors;
  *
  * <p>A collection that has another name is reported at its first write, and again once that name changes. A report for each
  * write would restart its scan forever after a permanent rename. For the same reason, a further match with a reported collection
- * passes through {@link DualWriteMatcher}.
+ * passes through {@link DualWriteMatcher}, and at most marks its key.
  */
 final class RenameDetector {
     /** Selects every collection except the sentinel's and the system's. */
@@ -217,8 +217,8 @@ final class RenameDetector {
     private void reportUnmatchedWrites(List<ChangeEvent> resolved) {
         dualWrites
                 .drainUnmatchedWrites()
-                .asMap()
-                .forEach((name, collections) -> resolved.add(createDiscontinuity(name, collections)));
+                .forEach((collection, write) -> resolved.add(ChangeEventParser.createMark(
+                        createDiscontinuity(write.collection(), List.of(collection)), write.key())));
     }
 
     private static Discontinuity createDiscontinuity(String name, Collection<String> collections) {

@@ -41,13 +41,13 @@ record ShardEvent(
 
     /**
      * The {@code operationType} of a write that may be delivered in the wrong order with one of the same {@code _id} on another
-     * source shard. It becomes a discontinuity, so the streams scan its collection.
+     * source shard. It becomes a mark, so the streams read its document again.
      */
     static final String REORDERED_INSERT = "reorderedInsert";
 
     static final String REORDERED_DELETE = "reorderedDelete";
 
-    /** The {@code operationType} of a write whose {@code _id} has another document. It becomes a discontinuity too. */
+    /** The {@code operationType} of a write whose {@code _id} has another document. It becomes a mark too. */
     static final String DUPLICATE_ID = "duplicateId";
 
     /** Like {@link #DUPLICATE_ID}, for a write whose {@code _id} could not be looked up. */

@@ -123,7 +123,7 @@ final class ShardKeyChanges {
         List<Integer> liveIndexes = history.lastIndexes.values().stream()
                 .filter(last -> last != ABSENT)
                 .toList();
-        // A missing post-image causes a scan of the collection, and so does the insert of a duplicate _id.
+        // A missing post-image becomes a mark, and so does the insert of a duplicate _id.
         if (history.lastIndexes.size() == 1 || history.lacksPostImage || liveIndexes.size() > 1) {
             return raw;
         }

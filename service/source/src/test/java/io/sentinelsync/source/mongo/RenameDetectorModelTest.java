@@ -90,6 +90,11 @@ class RenameDetectorModelTest {
         /** The scanned collections that the stream merges at each unread sentinel event. */
         private final Queue<Map<String, ModelCollection>> pendingScans = new ArrayDeque<>();
 
+        /** The document that the read of a marked key has returned, by the index of the sentinel event after that read. */
+        private final Map<Integer, DocumentChange> pendingRepairs = new HashMap<>();
+
+        private int appliedSentinelCount;
+
         /** Any other collection is new to the cursor, even if it has had a selected name between two listings. */
         private final Set<String> listedSelectedIdentities = new HashSet<>();
 
@@ -263,7 +268,17 @@ class RenameDetectorModelTest {
         }
 
         private void applyEvent(ChangeEvent event) {
-            if (event instanceof Discontinuity discontinuity) {
+            if (event instanceof Discontinuity mark && mark.findKey() != null) {
+                String name = mark.collections().get(0);
+                trace.add("repair " + name + " " + mark.findKey());
+                pendingRepairs.put(
+                        pendingScans.size() + appliedSentinelCount,
+                        new DocumentChange(
+                                name,
+                                mark.findKey(),
+                                getCollection(name).documents().get(mark.findKey())));
+                appendSentinel(Map.of());
+            } else if (event instanceof Discontinuity discontinuity) {
                 discontinuity.collections().forEach(this::scanCollection);
             } else if (event instanceof DocumentChange change) {
                 Map<DocumentKey, Bytes> documents =
@@ -276,6 +291,10 @@ class RenameDetectorModelTest {
                 }
             } else {
                 index.putAll(pendingScans.remove());
+                DocumentChange repair = pendingRepairs.remove(appliedSentinelCount++);
+                if (repair != null) {
+                    applyEvent(repair);
+                }
             }
         }
 

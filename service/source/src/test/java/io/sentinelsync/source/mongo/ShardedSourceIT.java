@@ -631,6 +631,8 @@ class ShardedSourceIT {
             assertThat(describeOrder(events)).matches("S*DS+DS+");
             assertThat(events)
                     .filteredOn(ChangeEvent.Discontinuity.class::isInstance)
+                    .allMatch(event -> DocumentKey.fromBsonValue(new BsonInt32(1))
+                            .equals(((ChangeEvent.Discontinuity) event).findKey()))
                     .map(event -> ((ChangeEvent.Discontinuity) event).collections())
                     .containsOnly(List.of("orders"));
         }
@@ -1091,7 +1093,25 @@ class ShardedSourceIT {
             events.addAll(cursor.fetchBatch());
             return events.stream().anyMatch(event -> isBumpFrom(nonce, event));
         });
-        return events;
+        return omitLikelyWrites(events);
+    }
+
+    /** Omits the write that follows a mark as its likely outcome. {@link ChangeEventParserTest} checks those. */
+    private static List<ChangeEvent> omitLikelyWrites(List<ChangeEvent> events) {
+        List<ChangeEvent> remaining = new ArrayList<>();
+        DocumentKey markedKey = null;
+        for (ChangeEvent event : events) {
+            if (!(event instanceof DocumentChange write
+                    && !write.isInsert()
+                    && write.key().equals(markedKey))) {
+                remaining.add(event);
+            }
+            markedKey = event instanceof ChangeEvent.Discontinuity mark
+                            && !mark.reason().contains("reorderedDelete")
+                    ? mark.findKey()
+                    : null;
+        }
+        return remaining;
     }
 
     private static boolean isBumpFrom(long minNonce, ChangeEvent event) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -149,9 +150,8 @@ class TransactionAssemblerTest {
     @Test
     void checkFailsOnOrderOfMongos() {
         var model = new ShardedOplogModel(0, false);
-        var parser = new ChangeEventParser(FILTER);
         List<ChangeEvent> events = model.mergeLogs().stream()
-                .map(entry -> parser.parseEvent(RawBson.encodeDocument(entry.event())))
+                .<ChangeEvent>mapMulti((entry, output) -> parseEvent(RawBson.encodeDocument(entry.event()), output))
                 .toList();
 
         assertThatThrownBy(() -> checkSentinelStates(model, events)).isInstanceOf(AssertionError.class);
@@ -333,14 +333,20 @@ class TransactionAssemblerTest {
     private List<ChangeEvent> readUnmarkedEvents(ShardedOplogModel model, long seed) {
         return readRawEvents(model.mergeLogs(), FIRST_TOKEN, 0, new Random(seed)).stream()
                 .map(TransactionAssemblerTest::removeMark)
-                .map(new ChangeEventParser(FILTER)::parseEvent)
+                .mapMulti(TransactionAssemblerTest::parseEvent)
                 .toList();
     }
 
     private List<ChangeEvent> readEvents(List<Entry> log, ShardedToken start, int firstIndex, Random random) {
         return readRawEvents(log, start, firstIndex, random).stream()
-                .map(new ChangeEventParser(FILTER)::parseEvent)
+                .mapMulti(TransactionAssemblerTest::parseEvent)
                 .toList();
+    }
+
+    private static void parseEvent(Bytes raw, Consumer<ChangeEvent> output) {
+        List<ChangeEvent> events = new ArrayList<>();
+        new ChangeEventParser(FILTER).parseEvent(raw, events);
+        events.forEach(output);
     }
 
     /** Reads {@code log} from {@code firstIndex} with random batch sizes. Every other cursor keeps only a few events in memory. */

@@ -186,7 +186,7 @@ class MongoDataIT {
     }
 
     @Test
-    void createsNoCollectionAndScansOneWhoseUpdateLackedPostImage() throws IOException {
+    void createsNoCollectionAndReadsDocumentWhoseUpdateLackedPostImage() throws IOException {
         try (SdkClient syncClient = deployAndConnect("later", "SELECT _id AS id, version FROM later");
                 ClientSession session = server.getClient().startSession()) {
             assertThat(server.getClient().getDatabase(DATABASE).listCollectionNames())
@@ -202,7 +202,7 @@ class MongoDataIT {
             assertThat(syncClient.queryValues("SELECT data ->> 'version' FROM ps_untyped"))
                     .containsExactly("2");
         }
-        assertThat(getResnapshotCount("later")).isEqualTo(1);
+        assertThat(getResnapshotCount("later")).isZero();
     }
 
     private SdkClient deployAndConnect(String ruleSet, String query) throws IOException {

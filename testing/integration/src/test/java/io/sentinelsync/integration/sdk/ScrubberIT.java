@@ -67,14 +67,12 @@ class ScrubberIT {
             cluster.startNode(coordinator);
             cluster.waitUntilJoined(List.of(coordinator));
             waitForPass(cluster);
-            assertThat(readResnapshotCount(cluster)).isOne();
-            assertThat(cluster.getAdmin()
-                            .getActiveStream("default")
-                            .required("lastSnapshotReason")
-                            .asText())
-                    .startsWith("SCRUB_FOUND_DIFFERENCE")
-                    .contains("wo-2", "collections=[work_orders]");
-            assertThat(cluster.getAdmin().listEvents()).map(ClusterEvent::code).contains("SCRUB_FOUND_DIFFERENCE");
+            assertThat(readResnapshotCount(cluster)).isZero();
+            assertThat(cluster.getAdmin().listEvents())
+                    .filteredOn(event -> event.code().equals("KEY_REPAIR_STARTED"))
+                    .isNotEmpty()
+                    .map(ClusterEvent::message)
+                    .allMatch(message -> message.contains("wo-2") && message.contains("collection=work_orders"));
             assertThat(NodeMetrics.readMetric(cluster.getDescriptor(), "sentinelsync_scrubber_differences_total")
                             .sum())
                     .isOne();
