@@ -17,6 +17,9 @@ Three nodes and two source shards on one overloaded machine, with 50,000 documen
 | Delete, then insert by another client | 1 | 23.6 s | 35 | 0.5 s, 0.9 s |
 | Insert under the new key, then delete | 1 | 24.5 s | 21 | 0.9 s, 1.6 s |
 
+With plain inserts instead, the median was 0.3 s. At about 80 such writes a second it was 1.4 s for the first row and 2.0 s for the last, whose overlapping duplicates also caused a brief `KEY_REPAIR_PENDING`.
+
 **Tests.** `KeyRepairTest`, `ChangeEventParserTest`, `RandomSimulationTest.keepsPromisesWhileKeysAreRepaired`, `ScrubberTest.repairsOneDocumentInEachPassAndRescansCollectionAtSecond` and `ScrubberIT`.
+Ten tests of `KeyRepairTest` fail if every mark rescans its collection.
 
 **Cost.** One read of the source for each mark, which the shards of a stream can share. A confirmation waits for the reads of the marks before it. As in a scan, a repair can merge several writes of its document into one operation.
