@@ -18,4 +18,4 @@ A forgotten backup would grow to the size of the data and stall the streams, so 
 
 **Run.** Twelve node processes with four stream shards on MongoDB 7.0, on a machine with a load of 130 on 32 cores, under about 1,500 inserts a second of 2 KB. Five backups took 2.2 to 3.2 s each, with the command's JVM.
 The slowest confirmation took 256 ms meanwhile, and 167 ms before. The copies were spread over 40 s. After the restore the stream kept its ID, no replica was discarded, two clients downloaded no row, and `verify` found no difference.
-No backup of a large data set was timed.
+One node, and three replicators with three storage nodes, gave the same result; on the latter a backup took up to 11.6 s, with the machine busier. No backup of a large data set was timed.
