@@ -33,7 +33,7 @@ public record RulesHistory(
      * Rules that the stream has not applied, and why.
      *
      * @param unchecked whether the reason is not a result of the checks, so that a confirmation must not skip them
-     * @param isRollback whether the action {@code rollback} has deployed them. Releases before 0.7.0 omit it
+     * @param isRollback whether the action {@code rollback} has deployed them. Stored from feature level 7 on
      */
     public record HeldRules(
             String text,

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param confirmed whether the operator accepts any loss of rows
  * @param rolledBack whether the target of 0 comes from the action {@code rollback}
  * @param rollbackSeconds a lower bound on the rest of the rollback window, for the status only; null before it starts
- * @param isRollback whether the action {@code rollback} has deployed the candidate's rules. Releases before 0.7.0 omit it
- * @param uncompared whether {@code holdReason} is only that the active stream is lost. Releases before 0.7.0 omit it
+ * @param isRollback whether the action {@code rollback} has deployed the candidate's rules. Stored from feature level 7 on
+ * @param uncompared whether {@code holdReason} is only that the active stream is lost. Stored from feature level 7 on
  */
 public record Migration(
         int targetPermille,
@@ -183,6 +183,23 @@ public record Migration(
                 rolledBack,
                 rollbackSeconds,
                 isRollback,
+                false);
+    }
+
+    Migration withoutLevel7Fields() {
+        return new Migration(
+                targetPermille,
+                retiresUnused,
+                paused,
+                pace,
+                queued == null
+                        ? null
+                        : new Deployment(queued.stream(), queued.manual(), queued.pace(), queued.confirmed(), false),
+                holdReason,
+                confirmed,
+                rolledBack,
+                rollbackSeconds,
+                false,
                 false);
     }
 

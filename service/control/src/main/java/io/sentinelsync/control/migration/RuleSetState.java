@@ -3,6 +3,7 @@ package io.sentinelsync.control.migration;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
+import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
@@ -423,6 +424,23 @@ public record RuleSetState(
      * @param identified what the operator's command requests; see {@link RequestedDeployment}
      */
     void writeTo(MetadataView metadata, MetadataChanges changes, @Nullable DeployedRules identified) {
+        (metadata.isEnabled(FeatureLevel.LEVEL_7) ? this : withoutLevel7Fields())
+                .writeRecords(metadata, changes, identified);
+    }
+
+    /** A node of an earlier release would copy these fields into the record of the next deployment, which has the same key. */
+    private RuleSetState withoutLevel7Fields() {
+        RuleSetState state = candidate == null
+                ? this
+                : withCandidate(candidate.withMigration(candidate.migration().withoutLevel7Fields()));
+        RulesHistory.HeldRules held = getHeldRules();
+        return held == null || !held.isRollback()
+                ? state
+                : state.updateHistory(history -> history.withHeld(
+                        new RulesHistory.HeldRules(held.text(), held.reason(), held.unchecked(), false)));
+    }
+
+    private void writeRecords(MetadataView metadata, MetadataChanges changes, @Nullable DeployedRules identified) {
         Optional<RuleSetState> previous = findIn(metadata, getName());
         if (previous.equals(Optional.of(this))) {
             return;

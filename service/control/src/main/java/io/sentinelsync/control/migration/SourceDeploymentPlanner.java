@@ -169,11 +169,9 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         }
         var replicator = new ReplicatorClient(cluster);
         StreamStatus status = replicator.getStatuses(active).join().mergeStatuses();
-        // A paused stream applies the change when it resumes. After a restore, nobody would be served until then.
-        boolean canAwaitResume = status.reasonCode().equals(ReplicatorError.STREAM_PAUSED.name())
-                && RulesHold.findActive(cluster.metadata().getView(), active.ruleSet())
-                        .isEmpty();
-        if (status.state() == StreamState.STALLED && !canAwaitResume) {
+        // A paused stream applies the change when it resumes.
+        if (status.state() == StreamState.STALLED
+                && !status.reasonCode().equals(ReplicatorError.STREAM_PAUSED.name())) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
         }
         if (status.checkpointId() == 0) {

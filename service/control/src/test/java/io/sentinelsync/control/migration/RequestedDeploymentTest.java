@@ -170,6 +170,26 @@ class RequestedDeploymentTest {
         assertThat(getState().active().rulesText()).contains("second");
     }
 
+    /** A node of release 0.6 would copy the unknown field into the next deployment's record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesNoRollbackFlagBelowFeatureLevel7(boolean migrates) {
+        deployRules("large");
+        deployRules("second");
+        metadata.update((view, changes) -> changes.put(FeatureLevel.KEY, FeatureLevel.LEVEL_6));
+
+        applyAction("rollback", migrates ? 10.0 : null);
+        if (!migrates) {
+            runStagingStep(true);
+        }
+
+        assertThat(
+                        migrates
+                                ? getState().candidate().migration().isRollback()
+                                : getState().getHeldRules().isRollback())
+                .isFalse();
+    }
+
     /** A node of release 0.6 would keep the unknown field when it replaces the hold after a further restore. */
     @Test
     void storesNoConfirmedFlagBelowFeatureLevel7() {

@@ -196,12 +196,12 @@ final class StreamMember implements StreamStateMachine.Owner, AutoCloseable {
                 .toList();
     }
 
-    /** Blocks. Only a leader that is not stalled answers, because the index of any other member is known to be behind. */
     boolean canPublish() {
         LeaderTerm current = term;
         return current != null && current.canPublish();
     }
 
+    /** Blocks. Only a leader that is not stalled answers, because the index of any other member is known to be behind. */
     IndexPage readIndexPage(IndexPage.Request request) {
         LeaderTerm current = term;
         if (current == null) {
