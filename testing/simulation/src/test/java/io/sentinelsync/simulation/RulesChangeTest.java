@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes the rules of a stream in place. It reads the large collection {@code orders} throughout. */
 @ParameterizedClass(name = "seed={0}")
@@ -210,9 +209,6 @@ class RulesChangeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A re-snapshot of one collection ends only when no range of any collection is pending.",
-            withExceptions = AssertionError.class)
     void keepsAnsweringDuringBackgroundScanAfterAnotherCollectionIsReplaced() {
         simulation.source.hasSilentChanges = false;
         simulation.source.putDocument("replacement", 0, FIRST_OWNER, false);
@@ -231,6 +227,9 @@ class RulesChangeTest {
         loop.runFor(Duration.ofSeconds(15));
 
         assertThat(stream.checker.isAnswered(nonce)).isTrue();
+        assertThat(stream.getScanPlan().ranges()).as("the background scan").isNotEmpty();
+        simulation.workers.forEach(worker -> worker.unreadableCollections.clear());
+        simulation.runUntil(() -> stream.getScanPlan().ranges().isEmpty());
     }
 
     private void startSlowScanOfNewCollection() {

@@ -16,12 +16,14 @@ import io.sentinelsync.sentinel.SentinelId;
 import io.sentinelsync.source.DocumentKey;
 import io.sentinelsync.source.KeyRange;
 import io.sentinelsync.stream.StreamState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ final class SnapshotScanner {
 
     /** The collections with new ranges for which no chunk has been requested. */
     private final Set<String> unstartedScans = new TreeSet<>();
+
+    /** The ranges of background scans that wait for the end of a snapshot. The log has them as pending, so a new leader scans them at once. */
+    private final List<PendingRange> suspendedRanges = new ArrayList<>();
 
     private Reason reason;
     private long estimatedDocumentCount;
@@ -201,6 +206,27 @@ final class SnapshotScanner {
     /** See {@link CatalogMonitor#verifyCollection}. */
     void verifyCollection(String collection, long nowNanos) {
         isPlanChanged |= monitor.verifyCollection(collection, nowNanos);
+    }
+
+    /**
+     * Keeps the background scans out of a snapshot that starts now, which ends only when no range is pending. The stream has been
+     * publishing without them, unless the source has silent changes. Their collections count as scanned meanwhile, as while it streams.
+     */
+    void suspendBackgroundScans() {
+        if (sequencer.getState() == StreamState.STREAMING && !monitor.hasSilentChanges()) {
+            suspendedRanges.addAll(removeRanges(ranges.listCollections().stream()
+                    .filter(catalog::hasIdentity)
+                    .toList()));
+        }
+    }
+
+    /** Call it when a snapshot has ended. */
+    void resumeBackgroundScans() {
+        for (PendingRange range : suspendedRanges) {
+            ranges.addRange(range);
+            estimatedDocumentCount += range.estimatedDocumentCount();
+        }
+        suspendedRanges.clear();
     }
 
     /** With {@code isNewSnapshot}, the progress counts start again from the ranges that remain. */
@@ -379,7 +405,8 @@ final class SnapshotScanner {
             var plan = new ScanPlan(
                     reason,
                     catalog.getIdentities(),
-                    ranges.listRanges(),
+                    Stream.concat(ranges.listRanges().stream(), suspendedRanges.stream())
+                            .toList(),
                     estimatedDocumentCount,
                     scannedDocumentCount,
                     scannedBytes);
@@ -406,6 +433,7 @@ final class SnapshotScanner {
 
     private List<PendingRange> removeRanges(Collection<String> collections) {
         List<PendingRange> removed = ranges.removeCollections(collections);
+        suspendedRanges.removeIf(range -> collections.contains(range.collection()));
         chunks.withdrawCollections(collections);
         removed.forEach(range -> estimatedDocumentCount -= range.estimatedDocumentCount());
         if (ranges.getCount() == 0) {

@@ -91,6 +91,7 @@ public final class SnapshotTransitions {
         scanner.getMonitor().postponeScans(scope);
         scanner.getStaged().observeReplacement(scope);
         boolean hasLostProgress = scanner.rescanCollections(scope, nowNanos);
+        scanner.suspendBackgroundScans();
         // A run of updates without post-images is one cause, and takes one entry and one event.
         if (isStreaming || hasLostProgress) {
             log.recordOnCommit(beginResnapshot() ? describeResnapshot(reason) : reason);

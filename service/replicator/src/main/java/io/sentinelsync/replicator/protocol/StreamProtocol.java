@@ -662,6 +662,7 @@ public final class StreamProtocol {
         }
         if (!isStreaming) {
             log.recordOnCommit(scanner.describeCompletion());
+            scanner.resumeBackgroundScans();
         }
         if (isFirstOfTerm || !isStreaming || isAtOrBelowLowerBound()) {
             entries.appendEntry(nowNanos);
