@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator pauses the stream, deletes and loads a collection, and resumes the stream. Other streams keep bumping meanwhile. */
 @ParameterizedClass(name = "seed={0}")
@@ -46,26 +45,6 @@ class PausedLoadTest extends ScenarioTestBase {
                 .allMatch(id -> id == checkpointId || id > loadedId);
         assertConvergesWithoutResnapshot();
         assertThat(stream.readValue(IndexKeys.PAUSE_MARKER)).isNull();
-    }
-
-    /** The new leader is never told of the pause, so only the marker in the log keeps it from publishing the pause's bumps. */
-    @ParameterizedTest(name = "hasSilentChanges={0}")
-    @ValueSource(booleans = {false, true})
-    void publishesNoCheckpointOfPauseIfLeaderFailsBeforeResume(boolean hasSilentChanges) {
-        source.hasSilentChanges = hasSilentChanges;
-        pauseStream();
-        int entryCount = stream.entries.size();
-        long checkpointId = stream.getProgress().checkpointId();
-        long loadedId = reloadOrders();
-        simulation.fetchBytes = 1;
-
-        stream.getLeader().crashLeader();
-        stream.electLeader();
-        simulation.awaitConvergenceWithoutRequest();
-
-        assertThat(stream.entries.subList(entryCount, stream.entries.size()))
-                .map(entry -> entry.progress().checkpointId())
-                .allMatch(id -> id == checkpointId || id > loadedId);
     }
 
     @Test

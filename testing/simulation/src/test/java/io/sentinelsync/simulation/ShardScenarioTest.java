@@ -620,6 +620,31 @@ class ShardScenarioTest {
         assertThat(group.shards).noneMatch(shard -> shard.isRecoveryUnverified);
     }
 
+    /** The new leader is never told of the pause. Each checkpoint that it records could become common. */
+    @Test
+    void recordsNoCheckpointOfPauseIfLeaderFailsBeforeResume() {
+        source.hasSilentChanges = false;
+        startStream();
+        ModelStream shard = getShard(FIRST_OWNER);
+        shard.getLeader()
+                .protocol
+                .setSuspension(Reason.of(ReplicatorError.STREAM_PAUSED, "An operator has paused the stream."));
+        shard.getLeader().protocol.observePause(loop.getNanos());
+        loop.runFor(Duration.ofSeconds(2));
+        long pausedId = shard.getProgress().checkpointId();
+        runWithWrites(Duration.ofSeconds(2));
+        long lastCandidateId = getShard(SECOND_OWNER).getProgress().checkpointId();
+        assertThat(lastCandidateId).isGreaterThan(pausedId);
+
+        shard.getLeader().crashLeader();
+        shard.electLeader();
+        simulation.runUntil(() -> shard.getProgress().checkpointId() > pausedId);
+
+        assertThat(shard.checkpoints.readRecords(lastCandidateId, 1))
+                .extracting(CheckpointRecord::id)
+                .containsExactly(pausedId);
+    }
+
     private void startStream() {
         group = simulation.addShardedStream(BOTH_OWNERS, SHARD_COUNT);
         assertThat(List.of(group.shards.get(0), getShard(FIRST_OWNER), getShard(SECOND_OWNER)))
