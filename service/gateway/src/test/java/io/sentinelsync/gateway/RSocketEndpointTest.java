@@ -153,6 +153,25 @@ class RSocketEndpointTest {
                         statistics -> statistics.connectionCount() == 0 && statistics.bufferedBytes() == 0);
     }
 
+    /** An SDK discards its unprocessed lines when the stream completes. */
+    @Test
+    void completesExpiredStreamOnlyAfterClientHadTimeForItsLines() throws Exception {
+        long startNanos = System.nanoTime();
+        sendSetup(
+                "application/json",
+                GatewayFixture.createAuthorization("ana", ModelCluster.AUDIENCE, Duration.ofSeconds(3)));
+        sendStreamRequest("application/json", 100);
+
+        RSocketFrame frame = takeStreamFrame();
+        while (frame.type() == RSocketFrame.PAYLOAD && !frame.hasFlag(RSocketFrame.FLAG_COMPLETE)) {
+            frame = takeStreamFrame();
+        }
+
+        assertThat(frame.type()).isEqualTo(RSocketFrame.PAYLOAD);
+        // The token lasts between 2 and 3 s, and the client gets 2 s more.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(3500));
+    }
+
     @Test
     void rejectsSetupWithExpiredToken() throws Exception {
         sendSetup(

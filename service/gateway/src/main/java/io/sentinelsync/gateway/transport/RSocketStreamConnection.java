@@ -41,6 +41,7 @@ final class RSocketStreamConnection extends StreamConnection {
 
     private long repliesStartedAtNanos;
     private int bytesSinceKeepalive;
+    private boolean hasWrittenLastLine;
 
     RSocketStreamConnection(
             Channel channel,
@@ -126,11 +127,22 @@ final class RSocketStreamConnection extends StreamConnection {
         return promise;
     }
 
-    /** Does not close, because the client's next frame would then cause a reset, which discards the lines that it has not read. */
+    /**
+     * Leaves the stream open, because an SDK discards the lines that it has not processed when the stream completes. After a close, its
+     * next frame would also cause a reset, which discards the lines that it has not read. An SDK reconnects at the last line by itself.
+     */
     @Override
     void endResponse() {
-        Futures.ignoreResult(channel.writeAndFlush(
-                RSocketHandler.createMessage(channel, createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY))));
+        hasWrittenLastLine = true;
+    }
+
+    @Override
+    void closeIdleChannel() {
+        if (hasWrittenLastLine) {
+            Futures.ignoreResult(channel.writeAndFlush(
+                    RSocketHandler.createMessage(channel, createPayload(RSocketFrame.FLAG_COMPLETE, Bytes.EMPTY))));
+        }
+        super.closeIdleChannel();
     }
 
     @Override

@@ -493,13 +493,17 @@ abstract class StreamConnection implements SessionOutput {
                 () -> {
                     if (!channel.isActive()
                             || isPeerIdle(pendingLargeBytes > 0 ? MAX_LARGE_STALL_NANOS : MAX_STALL_NANOS)) {
-                        Futures.ignoreResult(channel.close());
+                        closeIdleChannel();
                     } else {
                         closeWhenPeerIsIdle();
                     }
                 },
                 CLOSE_TIMEOUT_MILLIS,
                 MILLISECONDS);
+    }
+
+    void closeIdleChannel() {
+        Futures.ignoreResult(channel.close());
     }
 
     private void cancelTimers() {
