@@ -29,10 +29,6 @@ public record ShardStatuses(List<StreamStatus> statuses) {
                         || (status.snapshot() != null && status.snapshot().reloadPending()));
     }
 
-    public boolean isPaused() {
-        return statuses.stream().anyMatch(status -> status.reasonCode().equals(ReplicatorError.STREAM_PAUSED.name()));
-    }
-
     /** Returns the index of the shard for which clients wait longest. */
     public int findSlowestIndex() {
         return statuses.indexOf(Collections.min(statuses, PROGRESS));

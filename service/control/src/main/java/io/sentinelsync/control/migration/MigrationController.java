@@ -253,7 +253,7 @@ public final class MigrationController implements AutoCloseable {
                 isCurrent(status),
                 stream.listShards().stream()
                         .anyMatch(shardId -> isBlocked(replicator, shardId, statuses.getStatus(shardId))),
-                candidate.mayExposeReload(statuses),
+                candidate.mayExposeReload(metadata, stream.id(), statuses),
                 false,
                 OptionalLong.empty());
     }

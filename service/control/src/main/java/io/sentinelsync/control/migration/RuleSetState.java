@@ -7,6 +7,7 @@ import io.sentinelsync.cluster.metadata.FeatureLevel;
 import io.sentinelsync.cluster.metadata.GenerationRecord;
 import io.sentinelsync.cluster.metadata.MetadataChanges;
 import io.sentinelsync.cluster.metadata.MetadataView;
+import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.RuleSetOptions;
 import io.sentinelsync.cluster.metadata.RuleSetRecord;
 import io.sentinelsync.cluster.metadata.RulesHistory;
@@ -51,8 +52,9 @@ public record RuleSetState(
          * Returns whether this stream may have a partly loaded collection that the stream with {@code activeStatuses} withholds. A paused stream has not read
          * the drop. Once users have moved, {@code stream pause} stops this stream too.
          */
-        public boolean mayExposeReload(ShardStatuses activeStatuses) {
-            return activeStatuses.isWaitingForReload() || (highestPermille == 0 && activeStatuses.isPaused());
+        public boolean mayExposeReload(MetadataView metadata, StreamId activeId, ShardStatuses activeStatuses) {
+            return activeStatuses.isWaitingForReload()
+                    || (highestPermille == 0 && PausedStreams.isPaused(metadata, activeId));
         }
 
         /** Returns whether this version is being deleted without having had a user. */

@@ -274,7 +274,10 @@ public final class StatusCollector {
                                 ruleSet,
                                 candidate,
                                 status.state(),
-                                candidate.mayExposeReload(requireNonNull(statusesByStream.get(ruleSet.active())))),
+                                candidate.mayExposeReload(
+                                        metadata,
+                                        ruleSet.active().id(),
+                                        requireNonNull(statusesByStream.get(ruleSet.active())))),
                 status.leader() == null ? null : status.lagMillis(),
                 status.leader() == null ? null : status.tokenAgeMillis(),
                 shards,
