@@ -169,9 +169,8 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         }
         var replicator = new ReplicatorClient(cluster);
         StreamStatus status = replicator.getStatuses(active).join().mergeStatuses();
-        // A paused stream applies the change when it resumes.
-        if (status.state() == StreamState.STALLED
-                && !status.reasonCode().equals(ReplicatorError.STREAM_PAUSED.name())) {
+        // That includes a pause, during which the source can be half loaded, so that the checks would compare nothing.
+        if (status.state() == StreamState.STALLED) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
         }
         if (status.checkpointId() == 0) {

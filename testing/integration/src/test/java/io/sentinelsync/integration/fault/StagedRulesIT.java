@@ -212,17 +212,20 @@ class StagedRulesIT extends FaultClusterFixture {
     }
 
     @Test
-    void rollsBackAPausedStreamWithoutAMigration() throws IOException {
+    void refusesRollbackOfAPausedStream() throws IOException {
         waitForVersion(startDeployment(formatRules(NOTES, SITES), Map.of()));
         JsonNode before = waitForState("streaming");
         runOnCluster("stream pause " + RULE_SET);
         try {
             waitForState("stalled");
-            assertThat(runOnCluster("rules migrate rollback")).contains("Started to stage");
+            assertThat(CommandResult.runFailingCommand("rules migrate rollback --directory " + directory))
+                    .contains("was not rolled back", "stream resume");
         } finally {
             runOnCluster("stream resume " + RULE_SET);
         }
 
+        waitForState("streaming");
+        assertThat(runOnCluster("rules migrate rollback")).contains("Started to stage");
         waitForVersion(before.path("version").asInt() + 1);
         assertThat(waitForState("streaming").path("id")).isEqualTo(before.path("id"));
     }
