@@ -68,6 +68,31 @@ class IngestLivenessTest extends ScenarioTestBase {
         assertAppliedEveryWriteOnce();
     }
 
+    /** No bump is written during an outage, so the first new sentinel event follows the whole backlog. */
+    @Test
+    void reportsNoEarlierFailureWhileReadingBacklogOfOutage() {
+        source.outageCount++;
+        for (int count = 0; count < 300; count++) {
+            writeDocument();
+            source.getLastCommit().deliveryTime = Duration.ofMillis(100);
+            loop.runFor(Duration.ofMillis(30));
+        }
+        assertThat(spools.get(0).getStatus().problem()).contains("SOURCE_UNAVAILABLE");
+
+        source.outageCount--;
+        loop.runFor(Duration.ofSeconds(20));
+
+        assertThat(spools.subList(0, 2)).allMatch(spool -> spool.getStatus().isHealthy());
+        assertThat(spools.get(2).getStatus().isReader()).isFalse();
+        assertThat(stream.getLeader()
+                        .protocol
+                        .getHealth(loop.getNanos())
+                        .stall()
+                        .code())
+                .isEqualTo("BARRIER_TIMEOUT");
+        assertAppliedEveryWriteOnce();
+    }
+
     @Test
     void stallsAndNamesOnlySpoolThatHoldsPositionUntilItReturns() {
         recordOnlyOnThirdSpool();

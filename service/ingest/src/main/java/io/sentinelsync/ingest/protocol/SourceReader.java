@@ -80,7 +80,7 @@ public final class SourceReader {
     @GuardedBy("this")
     private long waitingSinceNanos;
 
-    // Since the last new sentinel event: the events of this cursor, those of the furthest cursor, and the last failure.
+    // Since the last new sentinel event: the events of this cursor, and those of the furthest cursor.
     @GuardedBy("this")
     private long cursorEventCount;
 
@@ -182,7 +182,7 @@ public final class SourceReader {
         return resumePoint == null ? 0 : resumePoint.sentinel().counter();
     }
 
-    /** Returns the last failure, unless a new sentinel event has arrived since. */
+    /** Returns the last failure, unless a new event has arrived since. */
     synchronized @Nullable String getProblem() {
         return failure == null ? null : failure.getCode() + ": " + failure.getMessage();
     }
@@ -292,7 +292,12 @@ public final class SourceReader {
         if ((batch.events().isEmpty() || cursorEventCount > maxEventCount) && nowNanos - waitingSinceNanos > 0) {
             waitingSinceNanos = nowNanos;
         }
-        maxEventCount = Math.max(maxEventCount, cursorEventCount);
+        if (cursorEventCount > maxEventCount) {
+            // The cursor has passed every earlier one. After an outage, the next sentinel event follows the whole
+            // backlog.
+            maxEventCount = cursorEventCount;
+            failure = null;
+        }
     }
 
     private synchronized @Nullable Void handleFailure(long cursorId, Throwable wrapped) {

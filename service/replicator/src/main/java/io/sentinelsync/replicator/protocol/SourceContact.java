@@ -12,6 +12,7 @@ final class SourceContact {
     private final FailureStreak failures;
     private long progressAtNanos;
     private long eventAtNanos;
+    private long failureAtNanos;
 
     SourceContact(long stallTimeoutNanos, long nowNanos) {
         this.stallTimeoutNanos = stallTimeoutNanos;
@@ -37,6 +38,7 @@ final class SourceContact {
 
     void recordFailure(Throwable failure, long nowNanos) {
         failures.recordFailure(failure, nowNanos);
+        failureAtNanos = nowNanos;
     }
 
     /** Returns how long the stream has been waiting for a new sentinel event. */
@@ -50,12 +52,13 @@ final class SourceContact {
             return failures.findStall(nowNanos);
         }
         Reason failure = failures.getLastReason();
-        return failure != null
+        // A cursor that has delivered events for that long since the failure is reading a backlog.
+        return failure != null && eventAtNanos - failureAtNanos < stallTimeoutNanos
                 ? failure
                 : Reason.of(ReplicatorError.BARRIER_TIMEOUT, """
                         No sentinel event has come through the change stream for waitSeconds=%d, so clients stay at the \
                         last checkpoint. Remedy: run `doctor`, and check that the source accepts writes and delivers change events. \
-                        A source that is skipping a backlog of writes to other collections needs no action. If the source was \
+                        A backlog of writes, as after an outage, needs no action. If the source was \
                         rebuilt, run `cluster take-over`, which discards its old tokens and re-snapshots.\
                         """.formatted(
                                 NANOSECONDS.toSeconds(getSilenceNanos(nowNanos))));
