@@ -37,6 +37,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The limits of a first snapshot, and a run with 233 GB](replication/first-snapshot.md)
 - [Ingest: evidence instead of timers](replication/ingest-evidence.md)
 - [Ingest: two cursors and three spools](replication/ingest.md)
+- [Repairing one key instead of scanning its collection](replication/key-repair.md)
 - [Memory for items that exceed a stream shard's share](replication/oversized-items.md)
 - [What the `spool` stage consists of at the peak](replication/poll-window.md)
 - [Moving the rest of a range to further channels](replication/range-moves.md)
@@ -60,6 +61,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Memory with many streams, large streams and large buckets](storage/bounded-memory.md)
 - [One budget for the disk](storage/disk-budget.md)
 - [One memory budget](storage/memory-budget.md)
+- [Read leases](storage/read-leases.md)
 - [Refilling an empty node](storage/repair-rate.md)
 - [Compressing each row once](storage/row-compression.md)
 - [The scrubber](storage/scrubber.md)
@@ -68,10 +70,12 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Storage lag](storage/storage-lag.md)
 - [Storage layout](storage/storage-layout.md)
 - [The write path of storage and of the document index](storage/storage-write-path.md)
+- [The speed of `verify`](storage/verify-speed.md)
 
 ### Raft, membership and operations
 
 - [One budget for background work](cluster/background-budget.md)
+- [A backup of a running cluster](cluster/backup.md)
 - [Cluster identity, and checkpoint IDs after a loss](cluster/cluster-identity.md)
 - [Feature levels and the RPC greeting](cluster/feature-levels.md)
 - [Health from what clients experience](cluster/health-conditions.md)
@@ -185,6 +189,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A bulk insert into a sharded collection stopped confirmations for minutes](bugs/source/bug-bulk-insert-stalls-lookups.md)
 - [On DocumentDB, a rename that was followed by 1,000 inserts was answered early](bugs/source/bug-bulk-load-exemption-answered-early.md)
 - [Open: on DocumentDB, cascading deletes can cause a needless rescan](bugs/source/bug-cascading-deletes-rescan.md)
+- [Status stayed healthy after the source's password changed](bugs/source/bug-changed-password-is-not-reported.md)
 - [On DocumentDB, a checkpoint shows dropped rows beside later writes](bugs/source/bug-checkpoint-shows-dropped-rows.md)
 - [A restart of all nodes could re-snapshot every stream](bugs/source/bug-clock-fence-at-ceiling.md)
 - [On DocumentDB, a deeply nested `_id` stalled the cursor](bugs/source/bug-deep-key-stalls-rename-detection.md)
@@ -202,7 +207,10 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A crash of MongoDB caused a false `SOURCE_EMPTY`](bugs/source/bug-false-source-empty.md)
 - [On DocumentDB, writes were lost if several collections or renames shared a temporary name](bugs/source/bug-further-uses-of-temporary-names.md)
 - [`loadBalanced=true` ended `doctor` and every stream with a NullPointerException](bugs/source/bug-load-balanced-uri.md)
+- [The lookup of duplicate IDs scans a clustered collection (open)](bugs/source/bug-lookup-scans-clustered-collection.md)
+- [One doubtful document stopped all confirmations for the scan of its collection](bugs/source/bug-marks-restart-scan.md)
 - [A low `maxStalenessSeconds` started a node whose reader could not work](bugs/source/bug-max-staleness-fails-readers.md)
+- [On MongoDB 6.0, the service made `mongorestore --drop` abort](bugs/source/bug-mongorestore-aborts-on-sentinel.md)
 - [`cluster move-source` ignored nodes that did not answer](bugs/source/bug-move-ignores-silent-nodes.md)
 - [The procedure for a move allowed early answers](bugs/source/bug-move-procedure-omits-backend.md)
 - [A move to an incomplete copy removed most rows without a hold](bugs/source/bug-move-to-incomplete-copy.md)
@@ -211,7 +219,9 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [On DocumentDB, a `$out` during a scan left removed rows in answered checkpoints](bugs/source/bug-out-during-scan.md)
 - [Limits of one transaction applied to a whole outage](bugs/source/bug-outage-is-one-interval.md)
 - [No node reached a rebuilt replica set, or used a recreated user](bugs/source/bug-outdated-driver-clients.md)
+- [Enabling post-images failed the application's `$out`](bugs/source/bug-post-images-fail-out.md)
 - [Post-images were never enabled on a collection under steady updates](bugs/source/bug-post-images-never-enabled.md)
+- [One prepared transaction holds all checkpoints of a sharded source (open)](bugs/source/bug-prepared-transaction-holds-checkpoints.md)
 - [On DocumentDB, a replicated queue halved the tolerated lag](bugs/source/bug-queue-doubles-lag.md)
 - [Read-time images: an outdated read verified sentinel events, and a checkpoint can be torn](bugs/source/bug-read-time-images.md)
 - [A DocumentDB source that was rebuilt with its sentinel stalled every stream](bugs/source/bug-rebuild-keeps-sentinel.md)
@@ -232,6 +242,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The resync of a secondary made a reader discard its position](bugs/source/bug-resynced-member-lacks-post-images.md)
 - [On MongoDB 6.0, a drop or rename that was rolled back during a scan removed rows](bugs/source/bug-rolled-back-drop-during-scan.md)
 - [Rounds assumed more than MongoDB's manual says](bugs/source/bug-rounds-contradict-manual.md)
+- [A scan recreated a dropped database on a sharded source](bugs/source/bug-scan-recreates-dropped-database.md)
 - [On DocumentDB, short-lived unreplicated collections stopped all confirmations](bugs/source/bug-scratch-collections-stall.md)
 - [A replica set that had become a shard was still replicated](bugs/source/bug-shard-accepted-as-replica-set.md)
 - [A source shard's skip of unreplicated writes was restarted, and a long one never ended](bugs/source/bug-shard-skip-restarts.md)
@@ -263,6 +274,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A snapshot omitted documents of a clustered collection with a collation](bugs/replication/bug-clustered-collation-scan.md)
 - [Raft snapshots spread a damaged index block to every member](bugs/replication/bug-damaged-index-spreads.md)
 - [A failed write of the document index stopped the node](bugs/replication/bug-failed-index-write-stops-node.md)
+- [A job that kept dropping one collection turned off the reload wait for all](bugs/replication/bug-job-turns-off-reload-wait.md)
 - [The key filters of many stream shards filled the heap](bugs/replication/bug-key-filters-exhaust-heap.md)
 - [Large documents ended nodes with several stream shards](bugs/replication/bug-large-documents-exhaust-heap-with-shards.md)
 - [A backlog of large documents stopped confirmations on a slow link](bugs/replication/bug-large-replies-fill-slow-link.md)
@@ -273,10 +285,13 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [After a start without a quorum, a restart of the source caused a re-snapshot](bugs/replication/bug-reconnection-without-quorum-deletes-spool.md)
 - [A rejected document could cause a false `RESUME_MISMATCH`](bugs/replication/bug-rejected-document-changes-digest.md)
 - [The reload wait stops confirmations for hours, or ends during a load](bugs/replication/bug-reload-wait-guesses-wrong.md)
+- [A snapshot's estimate said 1 to 10 s for six minutes](bugs/replication/bug-remaining-time-ignores-slow-end.md)
 - [A repeated or omitted event left an old version](bugs/replication/bug-repeated-event-in-open-cursor.md)
 - [`StreamResnapshotting` missed a short re-snapshot under a new leader](bugs/replication/bug-resnapshot-alert-missed.md)
 - [A re-snapshot under the peak's writes crawled through its last range](bugs/replication/bug-resnapshot-crawls-behind-inserts.md)
+- [A re-snapshot of one collection waited for the background scan of another](bugs/replication/bug-resnapshot-waits-for-background-scan.md)
 - [A node that restarted without a metadata quorum started no reader](bugs/replication/bug-restart-without-quorum-starts-no-reader.md)
+- [A restarted shard deleted the last common checkpoint](bugs/replication/bug-restarted-shard-deletes-common-checkpoint.md)
 - [After a restore, the client of a later stream got a lower checkpoint](bugs/replication/bug-restored-metadata-lacks-stream.md)
 - [A resumed stream publishes the load that its pause enclosed in parts](bugs/replication/bug-resume-publishes-paused-load.md)
 - [One `_id` with a repeated field name stalled a snapshot](bugs/replication/bug-scan-stalls-at-malformed-id.md)
@@ -302,6 +317,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Feed windows and lookup pages in transit were outside the memory budget](bugs/storage/bug-buffers-outside-memory-budget.md)
 - [A busy bucket exhausted the heap at the end of a partition copy](bugs/storage/bug-busy-bucket-during-copy.md)
 - [A follower that caught up filled a small disk and stopped](bugs/storage/bug-catch-up-fills-disk.md)
+- [All storage nodes stopped after a re-snapshot on a lagging source](bugs/storage/bug-checkpoint-within-span-stops-nodes.md)
 - [An interrupted download of old rows started again](bugs/storage/bug-first-download-of-old-rows.md)
 - [A flush of storage filled a small disk, and the node stopped](bugs/storage/bug-flush-fills-disk.md)
 - [A restart on a full disk deleted the Raft log](bugs/storage/bug-full-disk-discards-log.md)
@@ -312,15 +328,18 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [One node's full disk exhausted the other nodes' heaps](bugs/storage/bug-log-for-storage-exhausts-heap.md)
 - [A long flush interval stalled a healthy cluster](bugs/storage/bug-long-flush-interval-stalls.md)
 - [A founder's old disk made the intact nodes discard their storage](bugs/storage/bug-old-founder-discards-storage.md)
+- [While one stream shard scanned or stalled, the others kept every version](bugs/storage/bug-other-shards-keep-every-version.md)
 - [A node that copied partitions from release 0.1.0 or 0.2.0 exited at every start](bugs/storage/bug-partition-copy-from-earlier-release.md)
 - [A download that resumed after a restore lacked rows](bugs/storage/bug-resumed-download-after-restore.md)
 - [The log that was kept for a stopped member grew the heap outside the budget](bugs/storage/bug-retained-log-grows-heap.md)
 - [A gateway's recent rows kept their whole log entries on the heap](bugs/storage/bug-rows-retain-log-entries.md)
 - [The scrubber never left a busy queue](bugs/storage/bug-scrubber-stuck-in-queue.md)
+- [A client on a slow link completed no checkpoint while its rows changed faster than the link](bugs/storage/bug-slow-download-never-completes.md)
 - [The end of an ordinary snapshot was reported as `STORAGE_LAGGING`](bugs/storage/bug-snapshot-end-reports-storage-lag.md)
 - [Updates during a re-snapshot filled the disk that it needed](bugs/storage/bug-snapshot-keeps-every-version.md)
 - [A user who was granted a bucket could download its replaced and deleted rows](bugs/storage/bug-superseded-rows-reach-new-reader.md)
 - [`verify` filled the disk](bugs/storage/bug-verification-fills-disk.md)
+- [`verify` reported false differences](bugs/storage/bug-verify-reports-absent-documents.md)
 - [`verify` could not find documents that the snapshot's scan omits](bugs/storage/bug-verify-shares-snapshot-scan.md)
 - [`verify` never finished on a large collection](bugs/storage/bug-verify-time-limit.md)
 - [A deleteMany of documents in many buckets exhausted the leader's heap](bugs/storage/bug-wide-documents-deleted.md)
@@ -330,8 +349,10 @@ Put a new entry into the directory of its topic, and add it to this index.
 ### Raft, membership and operations
 
 - [After a restore of the nodes and the source, an answer could be below a client's checkpoint](bugs/cluster/bug-answer-below-recovery-bound.md)
+- [Replacing the authority disconnected every client](bugs/cluster/bug-authority-replacement-disconnects-clients.md)
 - [Status was healthy while a node's disk blocked every write](bugs/cluster/bug-blocked-disk-not-reported.md)
 - [Reconnecting clients delay heartbeats, and groups lose their quorum](bugs/cluster/bug-client-load-delays-heartbeats.md)
+- [`doctor` committed a second heap beside the running node](bugs/cluster/bug-commands-commit-node-heap.md)
 - [A configuration error printed a secret](bugs/cluster/bug-configuration-error-prints-secret.md)
 - [One cut link to the metadata's leader stopped a stream or a gateway](bugs/cluster/bug-cut-link-to-metadata-leader.md)
 - [A damaged file beside the Raft log caused a crash loop](bugs/cluster/bug-damaged-raft-side-files.md)
@@ -340,6 +361,8 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A node of 0.4.0 ignored `metadata restore --rules-version`](bugs/cluster/bug-earlier-node-ignores-version.md)
 - [A candidate could lead a term in which it had no votes](bugs/cluster/bug-election-with-stale-votes.md)
 - [A node that never became a voter blocked all later membership changes](bugs/cluster/bug-failed-joiner-blocks-growth.md)
+- [A failed renewal deleted the certificate and its key](bugs/cluster/bug-failed-renewal-deletes-certificate.md)
+- [One user, or a stream without users, fired a critical alert](bugs/cluster/bug-false-critical-alerts.md)
 - [The status reported `NO_QUORUM` for a cluster that had one](bugs/cluster/bug-false-no-quorum.md)
 - [A flipped bit truncated a sole voter's log](bugs/cluster/bug-flipped-bit-truncates-log.md)
 - [A founder could end with another history ID than its followers](bugs/cluster/bug-founders-with-different-history-ids.md)
@@ -364,6 +387,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A resent request ended the transfer of a Raft snapshot during its installation](bugs/cluster/bug-resent-install-refused.md)
 - [Backups from before the upgrade lowered checkpoints](bugs/cluster/bug-restored-backup-of-earlier-level.md)
 - [The refusal to drop the replicator role counted members that cannot vote](bugs/cluster/bug-role-refusal-counts-absent-voters.md)
+- [Backups of more than three nodes restored nothing](bugs/cluster/bug-rolling-backup-rebuilds-stream.md)
 - [Slow disks during a snapshot make leaders change repeatedly](bugs/cluster/bug-slow-disks-change-leaders.md)
 - [A faulty leader cannot hand over while its followers wait as recently slow nodes](bugs/cluster/bug-slow-followers-refuse-faulty-leader.md)
 - [A repair of the sentinel waited while majority writes took over 1 s](bugs/cluster/bug-slow-majority-delays-repair.md)
@@ -385,12 +409,19 @@ Put a new entry into the directory of its topic, and add it to this index.
 
 - [On DocumentDB, a bypassed stream completed an answer without a renamed collection's rows](bugs/gateway/bug-bypassed-stream-confirms-early.md)
 - [Status did not show clients ahead of their stream](bugs/gateway/bug-client-ahead-not-reported.md)
+- [A WebSocket client that kept its compression context never synced](bugs/gateway/bug-client-keeps-deflate-context.md)
+- [The client list repeated and omitted devices](bugs/gateway/bug-client-list-repeats-and-omits-devices.md)
 - [Closed sessions filled the heap during an outage](bugs/gateway/bug-closed-sessions-retained.md)
+- [One user's compressed WebSocket messages stopped a node's confirmations](bugs/gateway/bug-compressed-frames-block-event-loop.md)
 - [Downloads that a confirmation awaited ignored the send budget](bugs/gateway/bug-confirmation-downloads-exhaust-memory.md)
+- [The dashboard was wrong in details](bugs/gateway/bug-dashboard-details.md)
+- [A device's dead connections used up its user's limits](bugs/gateway/bug-dead-connections-lock-out-device.md)
 - [A node without any key was ready](bugs/gateway/bug-empty-jwks-leaves-node-ready.md)
+- [A full admission queue refused every connect after an outage](bugs/gateway/bug-expired-probes-prolong-outage.md)
 - [After a partial rollback, the users of the slower stream received no checkpoint](bugs/gateway/bug-fence-lifts-starve-sessions.md)
 - [Gateways followed the fork of a founder with an old disk](bugs/gateway/bug-gateway-follows-old-founder.md)
 - [A node that accepted no cluster traffic stayed ready](bugs/gateway/bug-inbound-block-leaves-node-ready.md)
+- [A key rotation during a JWKS outage was reported as an invalid token](bugs/gateway/bug-jwks-outage-reported-as-invalid-token.md)
 - [Two faults in the rotation of JWKS keys](bugs/gateway/bug-jwks-rotation-fails.md)
 - [A key that was replaced under the same ID was refused for five minutes](bugs/gateway/bug-key-replaced-under-same-id.md)
 - [A key signed for every listed issuer](bugs/gateway/bug-key-signs-for-other-issuer.md)
@@ -406,11 +437,13 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Without a metadata majority, every node evicted its clients](bugs/gateway/bug-metadata-outage-evicts-all-clients.md)
 - [A moved client without rows lost its edit for a while](bugs/gateway/bug-moved-client-without-rows.md)
 - [One user's lookups filled a node's bucket budget](bugs/gateway/bug-one-user-fills-lookup-budget.md)
+- [One user's WebSockets held a node's whole send budget](bugs/gateway/bug-one-user-holds-send-budget.md)
 - [A client without rows got a checkpoint below its origin marker](bugs/gateway/bug-origin-marker-position-ignored.md)
 - [Valid tokens, keys, hosts, requests and URI options were refused or ignored](bugs/gateway/bug-other-software-refused.md)
 - [Overloaded gateways all evicted their clients at once](bugs/gateway/bug-overloaded-gateways-evict-all-clients.md)
 - [A client that skips a change of rules shows rows of both versions (open)](bugs/gateway/bug-partial-checkpoint-after-skipped-rules.md)
 - [A partial checkpoint left an older version of a row on a client for good](bugs/gateway/bug-partial-checkpoint-keeps-older-row.md)
+- [A client with a unique column failed at the same partial checkpoint for ever](bugs/gateway/bug-partial-checkpoint-violates-unique-column.md)
 - [A probe without a token kept clients on a partitioned node](bugs/gateway/bug-probe-keeps-clients-on-isolated-node.md)
 - [A read-only token with `%` made the shipped HAProxy configuration invalid](bugs/gateway/bug-probe-token-parsed-as-log-format.md)
 - [Behind a proxy, clients that read a large row steadily were disconnected as stalled](bugs/gateway/bug-readers-behind-proxy-closed-as-stalled.md)
@@ -418,6 +451,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [On DocumentDB, a client that reconnected onto a migration's other stream lost confirmed rows for a while](bugs/gateway/bug-reconnect-skips-catalog-check.md)
 - [Retries kept an overloaded or restarted cluster down](bugs/gateway/bug-reconnections-sustain-an-overload.md)
 - [A token kept its sync stream after its key or audience was removed](bugs/gateway/bug-refused-token-keeps-stream.md)
+- [A row that took longer on the link than a token lasts never arrived](bugs/gateway/bug-row-outlasts-token.md)
 - [One account with many devices starved the node's other users](bugs/gateway/bug-shared-account-starves-other-users.md)
 - [Sessions that awaited one storage read ignored `max_buffered_bytes`](bugs/gateway/bug-shared-page-exhausts-direct-memory.md)
 - [HAProxy keeps the streams of a silent client port](bugs/gateway/bug-silent-client-port.md)
@@ -430,6 +464,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A token was checked only once, against a copy that could be stale](bugs/gateway/bug-token-checked-only-once.md)
 - [Urgent connects starved all others](bugs/gateway/bug-urgent-connects-starve-others.md)
 - [A row that took a WebSocket link over 90 s never arrived](bugs/gateway/bug-websocket-keepalives-behind-data.md)
+- [A WebSocket had 30 s for its request, instead of the documented 65 s](bugs/gateway/bug-websocket-request-timeout.md)
 
 ### Rules and deployments
 
@@ -448,16 +483,20 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [The correction of a mistyped audience migrated every user](bugs/rules/bug-corrected-audience-migrates.md)
 - [Routing steps starved the cutover](bugs/rules/bug-cutover-starved.md)
 - [A deployment inherited the audience of a version that it replaced](bugs/rules/bug-deployment-inherits-replaced-audience.md)
+- [The deployment that ended a restore's hold kept the backup's options](bugs/rules/bug-deployment-keeps-options-of-backup.md)
 - [A discarded deployment opened earlier rules to its audience](bugs/rules/bug-discarded-deployment-widens-policy-history.md)
 - [An edited earlier file was opened to an added audience](bugs/rules/bug-edited-rules-get-added-audience.md)
 - [A mistyped claim was not held if a bucket's first page had no row](bugs/rules/bug-empty-first-page-skips-user-check.md)
 - [The end of a migration with unchanged rules was not counted](bugs/rules/bug-end-of-migration-not-counted.md)
 - [The restore of an export dropped a staged deployment](bugs/rules/bug-export-drops-staged-deployment.md)
 - [One failed query removes all rows of a document (open)](bugs/rules/bug-failed-query-removes-all-rows.md)
+- [A held staging could fill a disk](bugs/rules/bug-held-staging-fills-disk.md)
 - [Deploying rolled-back rules did nothing](bugs/rules/bug-known-rules-ignored.md)
+- [A large valid document held a staged change](bugs/rules/bug-large-document-holds-staged-change.md)
 - [A backup of level 5 was served without the comparison](bugs/rules/bug-level-5-backup-served-unverified.md)
 - [The loss of a stream published unchecked rules](bugs/rules/bug-loss-publishes-unchecked-rules.md)
 - [The end of a migration waited for the stall that it should end](bugs/rules/bug-migration-end-waits-for-stall.md)
+- [A migration published a reload that `stream pause` was withholding](bugs/rules/bug-migration-ignores-pause.md)
 - [A mistyped audience was applied while no client was connected](bugs/rules/bug-mistyped-audience-without-clients.md)
 - [A mistyped claim was not held while no client was connected](bugs/rules/bug-mistyped-claim-without-clients.md)
 - [Three kinds of mistyped deployment were not held](bugs/rules/bug-mistyped-deployment-not-held.md)
@@ -475,24 +514,30 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [`metadata restore` succeeded without restoring later rules](bugs/rules/bug-restore-skips-later-rules.md)
 - [A restore without the sentinel serves revoked rules (open)](bugs/rules/bug-restore-without-sentinel-not-held.md)
 - [A rollback after `confirm-restore` served nobody](bugs/rules/bug-rollback-after-confirm-restore-serves-nobody.md)
+- [A rollback that met a staged switch scanned a large collection in place](bugs/rules/bug-rollback-at-switch-scans-in-place.md)
 - [A rollback could be rolled back](bugs/rules/bug-rollback-of-rollback.md)
+- [The rollback of a paused or stalled stream became a migration](bugs/rules/bug-rollback-of-stalled-stream-migrates.md)
 - [A second rollback restored revoked rules](bugs/rules/bug-rollback-outlasts-discarded-deployment.md)
 - [The rollback window ignored `--migrate-over`](bugs/rules/bug-rollback-window-ignores-duration.md)
 - [A second loss discarded the rules that the first had held](bugs/rules/bug-second-loss-discards-uncompared-rules.md)
 - [A staged hold outlasted its cause](bugs/rules/bug-staged-hold-outlasts-its-cause.md)
 - [A staged switch published a half-loaded collection](bugs/rules/bug-staged-switch-publishes-partial-reload.md)
+- [`$out` on a staged collection stopped confirmations at the switch](bugs/rules/bug-staged-truncation-stops-confirmations.md)
+- [A node of release 0.6 could carry a hold's confirmation over to a later hold](bugs/rules/bug-stale-confirmation-of-hold.md)
 - [The loss of a stream gave users other rules](bugs/rules/bug-stream-loss-changes-rules.md)
 - [An added audience downloaded rows that earlier rules selected](bugs/rules/bug-superseded-rows-reach-added-audience.md)
 - [A migration was held for a table that users never had](bugs/rules/bug-unchanged-empty-table-holds-migration.md)
+- [Rejections in an unrelated collection turned a staged change into a migration](bugs/rules/bug-unrelated-rejections-force-migration.md)
 - [Clients were served by a stream to which they were not routed](bugs/rules/bug-unrouted-stream-serves-clients.md)
 - [The user sample omitted clients with many buckets](bugs/rules/bug-user-sample-omits-large-requests.md)
 - [`verify` reported false differences after a change in place](bugs/rules/bug-verification-during-rules-change.md)
 
 ### Tests and tools
 
+- [The benchmark's checker misnamed two kinds of result](bugs/testing/bug-checker-misnames-violations.md)
 - [Concurrent tests failed each other now and then](bugs/testing/bug-concurrent-tests-interfere.md)
 - [A stream that full disks left without a leader told the operator to start its members](bugs/testing/bug-full-disks-reported-as-missing-members.md)
-- [Full storage disks can be reported as lag (open)](bugs/testing/bug-full-storage-reported-as-lag.md)
+- [Full storage disks were reported as lag](bugs/testing/bug-full-storage-reported-as-lag.md)
 - [IngestIT assumed which nodes are the readers](bugs/testing/bug-ingest-test-reader-order.md)
 - [Five tests had been narrowed after they failed](bugs/testing/bug-narrowed-tests.md)
 - [`StreamLogFaultTest.detectsPlantedDefect` failed now and then](bugs/testing/bug-planted-defect-test.md)

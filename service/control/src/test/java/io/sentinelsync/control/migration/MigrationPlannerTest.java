@@ -2,10 +2,13 @@ package io.sentinelsync.control.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sentinelsync.cluster.metadata.FakeMetadata;
+import io.sentinelsync.cluster.metadata.PausedStreams;
 import io.sentinelsync.cluster.metadata.StreamRecord;
 import io.sentinelsync.cluster.metadata.TokenPolicy;
 import io.sentinelsync.control.migration.MigrationPlanner.StreamHealth;
 import io.sentinelsync.core.StreamId;
+import io.sentinelsync.replicator.ShardStatuses;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +58,24 @@ class MigrationPlannerTest {
         reloadingStreams.add(OLD.id());
         runSeconds(30);
         assertThat(state.candidate().permille()).isEqualTo(300);
+    }
+
+    /** A stream without a leader does not report its pause. */
+    @Test
+    void awaitsPauseInMetadataOnlyBeforeFirstMove() {
+        var metadata = new FakeMetadata();
+        metadata.update((latest, changes) -> changes.put(StreamRecord.TABLE.getKey(OLD.id()), OLD));
+        var statuses = new ShardStatuses(List.of());
+        assertThat(state.candidate().mayExposeReload(metadata.getView(), OLD.id(), statuses))
+                .isFalse();
+
+        metadata.update((latest, changes) -> PausedStreams.setPaused(latest, changes, OLD.id(), true));
+        assertThat(state.candidate().mayExposeReload(metadata.getView(), OLD.id(), statuses))
+                .isTrue();
+
+        runSeconds(1);
+        assertThat(state.candidate().mayExposeReload(metadata.getView(), OLD.id(), statuses))
+                .isFalse();
     }
 
     @Test
