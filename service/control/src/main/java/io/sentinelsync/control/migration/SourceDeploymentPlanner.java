@@ -14,6 +14,7 @@ import io.sentinelsync.core.ServiceException;
 import io.sentinelsync.core.StreamId;
 import io.sentinelsync.ingest.protocol.SourceReader;
 import io.sentinelsync.replicator.ReplicatorError;
+import io.sentinelsync.replicator.ShardStatuses;
 import io.sentinelsync.replicator.StreamStatus;
 import io.sentinelsync.replicator.protocol.DisputedKeys;
 import io.sentinelsync.replicator.protocol.RevisionLayout;
@@ -112,7 +113,7 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (true) {
             try {
-                return planChangeOnce(active, rulesText, acceptsRowLoss, isDryRun);
+                return planChangeOnce(active, rulesText, acceptsRowLoss, isDryRun, deadlineNanos);
             } catch (ServiceException | CompletionException e) {
                 if (SourceException.hasKind(e, SourceException.Kind.MISCONFIGURED)
                         || System.nanoTime() - deadlineNanos >= 0) {
@@ -163,12 +164,19 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                 / (double) (System.nanoTime() - startNanos);
     }
 
-    private Decision planChangeOnce(StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun) {
+    private Decision planChangeOnce(
+            StreamRecord active, String rulesText, boolean acceptsRowLoss, boolean isDryRun, long deadlineNanos) {
         if (active.getLatestRules().getLastReservedRevision() > Integer.MAX_VALUE - MAX_REVISION_STEP - 2) {
             return decideMigration("The stream has used up its revision numbers, and a new stream starts at 0.");
         }
         var replicator = new ReplicatorClient(cluster);
-        StreamStatus status = replicator.getStatuses(active).join().mergeStatuses();
+        ShardStatuses statuses = replicator.getStatuses(active).join();
+        // The wait after a plain drop lasts for seconds, and must not hold the deployment.
+        while (!acceptsRowLoss && statuses.isWaitingForReload() && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+            statuses = replicator.getStatuses(active).join();
+        }
+        StreamStatus status = statuses.mergeStatuses();
         // That includes a pause, during which the source can be half loaded, so that the checks would compare nothing.
         if (status.state() == StreamState.STALLED) {
             throw new ServiceException(ReplicatorError.STREAM_STALLED, "The stream is stalled. " + status.reason());
@@ -207,6 +215,10 @@ public final class SourceDeploymentPlanner implements DeploymentPlanner {
                         new UserSampler(cluster).sampleConnectedOrRecentUsers(active.ruleSet()),
                         new StoredBucketContents(storage, () -> ReadPoint.atCheckpoint(head)),
                         () -> replicator.estimateRowCounts(active.id()).join());
+        if (!acceptsRowLoss && !collections.isEmpty() && statuses.isWaitingForReload()) {
+            holdReasons = List.of(
+                    "The source is reloading a dropped collection, so the checks cannot show which rows clients would lose. Deploy the rules again after the reload.");
+        }
         if (!isDryRun && holdReasons.isEmpty()) {
             enablePostImages(scope.after());
         }

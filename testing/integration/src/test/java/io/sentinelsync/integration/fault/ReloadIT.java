@@ -3,6 +3,7 @@ package io.sentinelsync.integration.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.mongodb.client.model.Filters;
 import io.sentinelsync.core.NodeId;
 import io.sentinelsync.integration.fault.RecordingClient.Checkpoint;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -88,6 +90,21 @@ class ReloadIT extends FaultClusterFixture {
 
         assertThat(checkAnswer(requestAnswer(RULE_SET, USER_ID).join()).rows()).isEmpty();
         assertThat(load).isNotDone();
+    }
+
+    /** Neither version selects a document of the load, so the checks find no loss. */
+    @Test
+    void holdsAChangeInPlaceDuringLoad() {
+        confirmEdit();
+        dropAndStartLoad("notes");
+        waitForReloadWait("");
+
+        JsonNode result = cluster.getAdmin().deployRules(RULE_SET, RULES.replace("owner", "onwer"), Map.of());
+
+        assertThat(result.path("holdReason").asText()).contains("is reloading a dropped collection");
+        cluster.getAdmin().controlMigration(RULE_SET, Map.of("action", "abort"));
+        load.cancel(false);
+        confirmEdit();
     }
 
     @Test
