@@ -8,6 +8,8 @@
   `PeerBufferEstimator` limits to 105 s. A peer that no longer acknowledges gets no such time, and one that never read gets only the time for its receive buffer.
 - **Test.** `LargeRowTest.freesTheLargeShareOnlyFromClientsThatHoldItAndHaveNoBufferedData` failed without the fix. `PeerBufferEstimatorTest` covers the bounds.
 - **Cost.** A client that stops reading in mid-download, but keeps its connection, can delay other large rows on its node for 120 s instead of 15 s. The shipped HAProxy closes it after 60 s.
-- **While the whole budget is exhausted,** the timeout first stayed 2 s for all streams, because all clients wait then. Now a stream with a large row always gets the longer time. That delays no small row: large rows
-  count only up to their half of the budget, and closing the stalled streams of small rows frees the other half. Those resume at their last page. One user gets a quarter of the large rows' share.
+- **While the whole budget is exhausted,** the timeout first stayed 2 s for all streams, because all clients wait then. Now a stream with a large row always gets the longer time. Large rows take
+  half of the budget and one row more, and closing the stalled streams of small rows frees the rest. Those resume at their last page. One user gets a quarter of the large rows' share.
   `LargeRowTest.keepsClientBehindProxyWhileTheBudgetIsExhausted` was expected to fail before.
+- **Failed attempt.** The first version did not count large bytes beyond their half. An independent model tester then buffered 646 MB against a limit of 89 MB: a write counted as large by the sum of its lines,
+  but was admitted line by line. Now every byte counts, and only single lines are large (`SendBudgetTest.countsLargeRowsBeyondTheirShare`). So with a budget below two rows, one stalled row can delay all clients for up to 120 s.

@@ -8,8 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Invariant: no checkpoint's lines start once {@code maxBytes} and a reserve of a quarter of it are used, whatever the number of
  * connections. Each rule set actor can exceed that by one write. The larger a checkpoint grows, the less of the reserve it gets,
- * because after an outage every client's confirmation awaits a download, and smaller ones must still pass. The last large row can
- * exceed the share of large rows. That excess is not counted, so that one slow row cannot stop the small ones.
+ * because after an outage every client's confirmation awaits a download, and smaller ones must still pass.
  */
 public final class SendBudget {
     private static final int MIN_PAGE_BYTES = 16 * 1024;
@@ -64,8 +63,7 @@ public final class SendBudget {
     }
 
     private boolean isBelowLimit(long reserveBytes) {
-        long excessLargeBytes = Math.max(0, largeBytes.get() - maxBytes / 2);
-        return usedBytes.get() - excessLargeBytes - reserveBytes < maxBytes;
+        return usedBytes.get() - reserveBytes < maxBytes;
     }
 
     long getMaxBytes() {

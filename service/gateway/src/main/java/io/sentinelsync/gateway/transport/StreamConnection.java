@@ -188,14 +188,17 @@ abstract class StreamConnection implements SessionOutput {
     @Override
     public final void sendLines(List<SyncLine> lines, Priority priority) {
         int size = 0;
+        int largeSize = 0;
         for (SyncLine line : lines) {
-            size += line.estimateSize();
+            int lineSize = line.estimateSize();
+            size += lineSize;
+            // A sum of small lines has not passed the limit of large rows, and must not get their longer timeout.
+            largeSize += SendBudget.isLarge(lineSize) ? lineSize : 0;
         }
         if (unsentBytes.get() == 0) {
             progressAtNanos = System.nanoTime();
         }
         unsentBytes.addAndGet(size);
-        int largeSize = SendBudget.isLarge(size) ? size : 0;
         sendShare.addBytes(size, largeSize);
         boolean isConfirmation = priority == Priority.CONFIRMATION;
         boolean needsScheduling;

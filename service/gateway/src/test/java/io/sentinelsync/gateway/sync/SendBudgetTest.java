@@ -24,6 +24,15 @@ class SendBudgetTest {
         assertThat(ana.client.getRows()).hasSize(1);
     }
 
+    @Test
+    void countsLargeRowsBeyondTheirShare() {
+        simulation.sendShares.getShare(1).addBytes(2 * MAX_BYTES, 2 * MAX_BYTES);
+
+        confirmJobs(1, 10);
+
+        assertThat(ana.client.getRows()).isEmpty();
+    }
+
     /** Slow downloads of large rows keep the budget at the highest use that they can reach. */
     @Test
     void confirmsLargeEditWhileLargerDownloadsThatConfirmationsAwaitFillTheirLimit() {
