@@ -26,7 +26,7 @@ final class BucketCursor {
     /** The marker that the client stores for {@code nextRange}, if that range needs one. */
     private @Nullable ResumeMarker marker;
 
-    /** Whether this connection has completed a checkpoint of the bucket. Until then, the user may have had no access at {@code afterOpId}. */
+    /** Whether this connection has completed a checkpoint of the bucket since its last resolution. Until then, the user may have had no access at {@code afterOpId}. */
     private boolean isLive;
 
     /** No PUT above {@code afterOpId} is superseded by an operation up to this ID. */
@@ -104,6 +104,9 @@ final class BucketCursor {
 
     void updateResolution(BucketState currentBucket, ResolvedBucket resolved) {
         isAnnounced &= priority == resolved.priority() && reasons.equals(resolved.reasons());
+        // The session can have skipped checkpoints at which the user had no access.
+        isLive = false;
+        checkedOpId = 0;
         bucket = currentBucket;
         priority = resolved.priority();
         reasons = List.copyOf(resolved.reasons());

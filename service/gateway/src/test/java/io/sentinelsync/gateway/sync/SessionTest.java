@@ -103,6 +103,31 @@ class SessionTest {
         assertThat(encodeReceivedLines(ben)).contains("current text").doesNotContain("replaced text", "deleted text");
     }
 
+    @Test
+    void sendsNoSupersededVersionToStalledClientThatLostAndRegainedTheBucket() {
+        IntStream.range(0, 33)
+                .forEach(index -> source.writeDocument("memberships", "id" + index, "user" + index, "crew"));
+        simulation.publishCheckpoint();
+        List<SimulatedClient> clients = IntStream.range(0, 33)
+                .mapToObj(index -> simulation.connectClient("user" + index))
+                .toList();
+        SimulatedClient stalled = clients.get(0);
+        stalled.setPaused(true);
+        source.writeDocument("jobs", "1", "user0", "fills the link");
+        simulation.publishCheckpoint();
+
+        source.writeDocument("memberships", "id0", "user0", null);
+        source.writeDocument("shifts", "1", "crew", "replaced text");
+        cluster.publishCheckpoint();
+        source.writeDocument("shifts", "1", "crew", "current text");
+        source.writeDocument("memberships", "id0", "user0", "crew");
+        simulation.publishCheckpoint();
+        stalled.setPaused(false);
+        simulation.deliverMessages();
+
+        assertThat(encodeReceivedLines(stalled)).contains("current text").doesNotContain("replaced text");
+    }
+
     private static String encodeReceivedLines(SimulatedClient client) {
         return client.receivedWrites.stream()
                 .flatMap(List::stream)
