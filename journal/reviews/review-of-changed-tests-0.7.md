@@ -38,3 +38,24 @@ The fixes of these regressions have had no further tester.
 | `ShardedStreamIT`, `InPlaceRulesIT`, `DeploymentIT` | They accept the removal of a table | That is now held |
 
 `RollingUpgradeIT` had lost its run from 0.5 on MongoDB, which is restored. `DeploymentModelTest` runs to depth 5; its one run to depth 6 reported violations that its author took for errors of the model, and it was not repeated.
+
+## The later changes
+
+An independent model reviewer read the other changes of existing tests, and reran some with their earlier limits or without their new waits.
+
+| Test | Verdict |
+|---|---|
+| `PromiseChecker`, marks | Looser than needed: P1 omitted every write of a marked document. **Tightened:** each version that had its own event must be logged. The runs with marks pass |
+| `RandomRoundTest` | A defect got 1,000 seeds, but the run without one only 200. **Tightened:** both get 1,000. The last defect shows at seed 182 |
+| `RandomScenario.withMarks` | Only new runs, but they accept any re-snapshot, and **that hides a needless scan**. With spools and seed 21, a new leader still assumes silent changes, and rescans a collection for a moved `_id`. Open |
+| `FenceCommands` | Looser, and **the reason does not hold**. Without the drain, seed 1 of `answersRequestsAlthoughStreamIsFencedAgainDuringEachCheck` misses its 10 s at the fourth request. With it, 7 of 300 seeds do, and 3 did before this release. Those 7 are answered later. Open |
+| `SharedScanTest` | Looser with moves, which have a real cost: 3 of 25 seeds read over 110%, and one 143%. The wait in `joinReadBelowLowWatermark` only sets up the shared read |
+| `StagedRulesTest` | Looser: 40 s is the new bound of the wait. One expected failure passes only through that limit. One test exempts all unreported changes, which it hides from the stream on purpose |
+| `RandomSimulationTest` | Three defects may show a further side effect, but the expected violation is still required. One defect, failing probes, is deleted. `ParallelSeeds` runs the same seeds |
+| `PartialCheckpointTest`, `RenameDetectorTest`, `BucketResolverTest` | Five expected failures asserted one design. Their successors allow one failed connection or the read of one key, or test the lines that a client gets. Sound |
+| `ScrubberIT`, `MongoDataIT`, `ShardedSourceIT` | They follow the repair of one key. `ScrubberIT` no longer covers the scan of a whole collection, which `ScrubberTest` does in a model |
+| The benchmark's checker | As strict: `final_admission` renames violations, and fails the same workloads. Staged progress also excuses another scan at the same time |
+| `lagging-readers.yaml`, `PartitionProxy`, `ReadGate` | Stricter: a node's sockets share the rate. Buffers under 1 KiB are charged, but no longer pause a socket |
+| `RoundSchedulerTest` | The same assertions, at level 6. Level 7 has `FollowUpSchedulingTest` and the simulations |
+| The waits in `RoundTest`, `CheckedCheckpointTest`, `StreamScenarioTest`, `TruncationDuringScanTest` | As strict: they make the intended interleaving happen |
+| `BucketStoreModelTest`, `MergedPageReadTest`, `TouchedKeyLimitTest`, `SentinelServiceTest`, `UpgradeFromLevel5IT`, `ChangeCountChecker`, `RenameDetectorModelTest`, `SimulatedCoordinator`, both `Simulation` classes, `DashboardIT`, `ClientListTest`, `LargeRowTest`, `TokenVerifierTest`, `WebSocketCompressionTest`, `OptionChangesTest` | As strict or stricter. `checkRefusal` exempts only a swept span, which the earlier runs never have |

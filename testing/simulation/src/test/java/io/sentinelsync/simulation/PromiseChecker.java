@@ -320,21 +320,33 @@ final class PromiseChecker {
     private String findProblem(Commit previous, Commit commit, List<RowChange> changes) {
         if (!head.hasIncompleteSnapshot()) {
             Deque<RowChange> expectedChanges = new ArrayDeque<>();
-            Set<DocumentId> rescannedDocuments = new HashSet<>(unreportedChanges.listDocuments(commit));
+            Set<DocumentId> markedDocuments = new HashSet<>();
             for (Commit write = commit; !write.equals(previous); write = write.parent) {
                 if (write.sequence < previous.sequence) {
                     return "P5: the stream continued without a re-snapshot although its history was undone";
                 }
                 Lists.reverse(computeChanges(write)).forEach(expectedChanges::addFirst);
-                // Like a scan, a repair can merge the writes of its document. P2 and the order of versions still apply.
                 if (write.dataEvent instanceof ChangeEvent.Discontinuity mark && mark.findKey() != null) {
-                    rescannedDocuments.add(new DocumentId(
+                    markedDocuments.add(new DocumentId(
                             mark.collections().get(0),
                             mark.findKey().toBsonValue().asNumber().intValue()));
                 }
             }
+            Set<DocumentId> rescannedDocuments = unreportedChanges.listDocuments(commit);
+            expectedChanges.removeIf(
+                    change -> rescannedDocuments.contains(change.row().getDocumentId()));
+            // A repair can merge marked writes and add operations, but must omit no version that had an event of its
+            // own.
+            for (RowChange change : expectedChanges) {
+                if (change.version() != null
+                        && markedDocuments.contains(change.row().getDocumentId())
+                        && !changes.contains(change)) {
+                    return "P1: the source made the change %s, but the stream logged %s".formatted(change, changes);
+                }
+            }
+            Set<DocumentId> exemptDocuments = Sets.union(rescannedDocuments, markedDocuments);
             Predicate<RowChange> isExempt =
-                    change -> rescannedDocuments.contains(change.row().getDocumentId());
+                    change -> exemptDocuments.contains(change.row().getDocumentId());
             expectedChanges.removeIf(isExempt);
             List<RowChange> loggedChanges =
                     changes.stream().filter(isExempt.negate()).toList();

@@ -19,7 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RandomRoundTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
-    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000) / 10;
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000) / 2;
+
+    /** At most the default of {@link #SEED_COUNT}, so that the run without a defect is shown to be long enough. */
     private static final int SEEDS_PER_DEFECT = 1000;
 
     @ParameterizedTest(name = "featureLevel={0}")

@@ -44,7 +44,7 @@ final class RandomScenario {
     private UnreportedChangeFaults unreportedChanges;
     private boolean hasClients;
 
-    /** A mark rescans its collection if that is new or truncated. KeyRepairTest shows that others do not. */
+    /** A mark can rescan its collection if the source has silent changes, or a new leader still assumes so. KeyRepairTest shows that others do not. */
     private boolean hasMarks;
 
     private ClusterFaults clusterFaults;
