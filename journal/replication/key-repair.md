@@ -19,6 +19,13 @@ A marked insert is followed by its post-image as a further event. So a stream th
 - Channels were assigned in turn, so the shards of a stream shared no read. Eight shards on a rate-limited worker needed 48 s to recover. The channel is now a hash of the key.
 - A new leader assumes silent changes until its first poll, and then left a key in a pending range to the snapshot's scan. If it had inherited that key as suspect, the scan skipped it, and a read from before the mark verified it.
 
+**What others found.**
+
+- An independent model tester marked 9,000 documents of 20,000 at once. The next confirmation took 35 to 80 s, against 2 s for the scan, because the limit was 10,000 keys. It is now 1,000.
+  A limit from the collection's size would be better, but a stream keeps no such count. Reading the keys in batches was not built. `KeyRepairTest.rescansCollectionOfBulkUpdateInsteadOfReadingEachKey` failed with the old limit.
+- An independent model reviewer found that a new leader rescanned the collection for a moved `_id`, again because it assumes silent changes. It now merges no repair before its first poll.
+  `RandomSimulationTest.keepsPromisesWhileKeysAreRepaired` now forbids a re-snapshot on a source that reports all changes, and failed without the fix. A directed scenario passed without it, and was dropped.
+
 **Not done.** After the scrubber's find on DocumentDB, the collection is not verified in the background, because checkpoints there wait for any scan. A second difference is found when the scrubber reaches it.
 
 **What remains.** Checkpoints stop while one key is marked faster than it is read, or while wrong guesses overlap, as with constant updates of a collection that has no post-images.

@@ -315,12 +315,21 @@ class KeyRepairTest {
     }
 
     @Test
+    void rescansCollectionOfBulkUpdateInsteadOfReadingEachKey() {
+        int updateCount = 3000;
+        int[] readCount = {0};
+        source.beforeChunkRead = () -> readCount[0]++;
+        IntStream.range(0, updateCount).forEach(this::markKey);
+
+        simulation.awaitConvergence();
+
+        assertThat(readCount[0]).isLessThan(updateCount / 2);
+    }
+
+    @Test
     void rescansCollectionBeyondLimitOfKeys() {
         failReads();
-        for (int id = 0; id <= SuspectKey.MAX_COUNT; id++) {
-            source.invalidateStreams();
-            source.getLastCommit().dataEvent = new Discontinuity("A mark.", List.of(ORDERS)).withKey(createKey(id));
-        }
+        IntStream.rangeClosed(0, SuspectKey.MAX_COUNT).forEach(this::markKey);
 
         simulation.runUntil(
                 () -> shards.stream().allMatch(shard -> shard.getProgress().resnapshotCount() == 1));
@@ -328,6 +337,11 @@ class KeyRepairTest {
 
         simulation.awaitConvergence();
         assertNoSuspectKeysAreStored();
+    }
+
+    private void markKey(int id) {
+        source.invalidateStreams();
+        source.getLastCommit().dataEvent = new Discontinuity("A mark.", List.of(ORDERS)).withKey(createKey(id));
     }
 
     private void setSilentChanges(boolean hasSilentChanges) {

@@ -210,7 +210,7 @@ final class RandomScenario {
         }
         assertRecovers(simulation::awaitConvergence);
         boolean hasCause = losesHistory
-                || hasMarks
+                || (hasMarks && source.hasSilentChanges)
                 || unreportedChanges != null
                 || (hasClients && clusterFaults.hasRestoredNodes());
         if (!hasCause && countResnapshots() > 0) {

@@ -15,8 +15,11 @@ import java.util.Set;
  * commits with the position of the event that caused it. Needs feature level 7.
  */
 public record SuspectKey(Bytes indexKey, Set<Cause> causes) {
-    /** Each key takes one read. Beyond this many in a stream shard, the collection of the next one is scanned instead. */
-    public static final int MAX_COUNT = 10_000;
+    /**
+     * Each key takes one read, and this many take a few seconds. Beyond it in a stream shard, the collection of the next one is scanned
+     * instead, because a stream does not know whether that collection is small.
+     */
+    public static final int MAX_COUNT = 1000;
 
     private static final int FORMAT_VERSION = 1;
 

@@ -411,6 +411,11 @@ final class CatalogMonitor {
         return pollHealth.hasSilentChanges();
     }
 
+    /** Until then, {@link #hasSilentChanges} is an assumption. */
+    boolean hasPollReply() {
+        return pollHealth.hasReply();
+    }
+
     /** Returns whether a checkpoint request would wait for a scan that is in progress now. */
     boolean canScanDelayAnswers() {
         return sequencer.getState() == StreamState.STREAMING && pollHealth.hasReply() && pollHealth.hasSilentChanges();

@@ -161,7 +161,8 @@ final class KeyRepairer {
 
     /** Merges a chunk whose barrier has arrived, and returns false if there is none. It can find {@link CatalogMonitor#getReplacedCollections}. */
     boolean mergeChunk(ResourceLimits limits) {
-        ChunkScan scan = chunks.findMergeableScan();
+        // What a repeated insert means depends on the kind of source.
+        ChunkScan scan = monitor.hasPollReply() ? chunks.findMergeableScan() : null;
         if (scan == null) {
             return false;
         }
