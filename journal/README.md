@@ -283,6 +283,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A lower bound that no epoch reached stalled every stream](bugs/replication/bug-lower-bound-above-every-epoch.md)
 - [A paused or stalled stream kept a no-op entry for every connection](bugs/replication/bug-paused-stream-keeps-no-ops.md)
 - [After a start without a quorum, a restart of the source caused a re-snapshot](bugs/replication/bug-reconnection-without-quorum-deletes-spool.md)
+- [A reader that was reading an outage's backlog counted as failing](bugs/replication/bug-recovered-reader-counts-as-failing.md)
 - [A rejected document could cause a false `RESUME_MISMATCH`](bugs/replication/bug-rejected-document-changes-digest.md)
 - [The reload wait stops confirmations for hours, or ends during a load](bugs/replication/bug-reload-wait-guesses-wrong.md)
 - [A snapshot's estimate said 1 to 10 s for six minutes](bugs/replication/bug-remaining-time-ignores-slow-end.md)
@@ -451,6 +452,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [On DocumentDB, a client that reconnected onto a migration's other stream lost confirmed rows for a while](bugs/gateway/bug-reconnect-skips-catalog-check.md)
 - [Retries kept an overloaded or restarted cluster down](bugs/gateway/bug-reconnections-sustain-an-overload.md)
 - [A token kept its sync stream after its key or audience was removed](bugs/gateway/bug-refused-token-keeps-stream.md)
+- [A stalled client got rows that existed only while its user had no access](bugs/gateway/bug-regained-bucket-sends-replaced-rows.md)
 - [A row that took longer on the link than a token lasts never arrived](bugs/gateway/bug-row-outlasts-token.md)
 - [One account with many devices starved the node's other users](bugs/gateway/bug-shared-account-starves-other-users.md)
 - [Sessions that awaited one storage read ignored `max_buffered_bytes`](bugs/gateway/bug-shared-page-exhausts-direct-memory.md)
@@ -479,6 +481,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [A change in place ignored a held audience](bugs/rules/bug-change-in-place-ignores-held-audience.md)
 - [A change in place could show another version of a row than a snapshot](bugs/rules/bug-change-in-place-reorders-row-versions.md)
 - [A small change of rules stopped confirmations for the rest of an unrelated scan](bugs/rules/bug-change-in-place-waits-for-scan.md)
+- [A mistyped change in place passed its checks during a reload](bugs/rules/bug-checks-compare-half-loaded-collection.md)
 - [A confirmed restore served the rules that its deployment had replaced](bugs/rules/bug-confirmed-restore-serves-replaced-rules.md)
 - [The correction of a mistyped audience migrated every user](bugs/rules/bug-corrected-audience-migrates.md)
 - [Routing steps starved the cutover](bugs/rules/bug-cutover-starved.md)
