@@ -517,6 +517,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [`metadata restore` succeeded without restoring later rules](bugs/rules/bug-restore-skips-later-rules.md)
 - [A restore without the sentinel serves revoked rules (open)](bugs/rules/bug-restore-without-sentinel-not-held.md)
 - [A rollback after `confirm-restore` served nobody](bugs/rules/bug-rollback-after-confirm-restore-serves-nobody.md)
+- [A deployment after a restore offered a rollback that stopped the rule set](bugs/rules/bug-rollback-after-restore-holds-again.md)
 - [A rollback that met a staged switch scanned a large collection in place](bugs/rules/bug-rollback-at-switch-scans-in-place.md)
 - [A rollback could be rolled back](bugs/rules/bug-rollback-of-rollback.md)
 - [The rollback of a paused or stalled stream became a migration](bugs/rules/bug-rollback-of-stalled-stream-migrates.md)

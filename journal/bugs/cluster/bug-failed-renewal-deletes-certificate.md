@@ -6,3 +6,4 @@
 - **Fix.** A renewal requires both files of the authority. Every certificate is checked against `ca.crt`, because a `ca.key` of another authority also gave an unusable one. Both files are written under temporary names first.
 - **Tests.** `CertificatesCommandTest`, of which two were expected failures.
 - **Cost.** None.
+- **Remainder.** A second tester replaced a working pair with `--hosts a.example:8080` or `--validity 0d`. Both are now refused (`keepsCertificateIfTheNewOneWouldBeUnusable`).

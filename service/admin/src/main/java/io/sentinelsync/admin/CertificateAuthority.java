@@ -76,6 +76,13 @@ public final class CertificateAuthority {
     }
 
     private Map<String, Path> writeFiles(String name, List<String> hosts, Duration validity) throws IOException {
+        checkArgument(validity.compareTo(Duration.ZERO) > 0, "--validity must be positive. Nothing has changed.");
+        for (String host : hosts) {
+            checkArgument(
+                    InetAddresses.isInetAddress(host) || host.matches("(\\*\\.)?[\\w.-]+"),
+                    "--hosts has \"%s\", which is not a DNS name or an IP address. Omit any scheme or port. Nothing has changed.",
+                    host);
+        }
         try {
             signNewKey(name, hosts, validity);
         } catch (GeneralSecurityException | OperatorCreationException e) {

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class CertificatesCommandTest {
@@ -61,14 +63,30 @@ class CertificatesCommandTest {
         assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
     }
 
+    @ParameterizedTest
+    @CsvSource({"a.example:8080, 1d", "https://a.example, 1d", "a.example, 0d"})
+    void keepsCertificateIfTheNewOneWouldBeUnusable(String hosts, String validity) throws IOException {
+        checkState(issueCertificate(false) == 0, "The first certificate was not issued.");
+        String certificate = Files.readString(directory.resolve("sync-0.crt"));
+
+        assertThat(issueCertificate(true, hosts, validity)).as("exit status").isNotZero();
+
+        assertThat(directory.resolve("sync-0.crt")).hasContent(certificate);
+    }
+
     private int issueCertificate(boolean isRenewal) {
+        return issueCertificate(isRenewal, "localhost,::1,10.0.0.1,*.sync.example,3f2a_node", "825d");
+    }
+
+    private int issueCertificate(boolean isRenewal, String hosts, String validity) {
         return new CommandLine(new CertificatesCommand())
                 .registerConverter(Duration.class, ConfigValues::parseDuration)
                 .setExecutionExceptionHandler((failure, command, parsed) -> 1)
                 .execute(
                         "--output-directory=" + directory,
                         "--name=sync-0",
-                        "--hosts=localhost",
+                        "--hosts=" + hosts,
+                        "--validity=" + validity,
                         "--renew=" + isRenewal);
     }
 }

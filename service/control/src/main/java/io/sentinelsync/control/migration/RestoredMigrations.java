@@ -21,6 +21,16 @@ final class RestoredMigrations {
 
     private RestoredMigrations() {}
 
+    /** A rollback to the restored rules would make the hold refuse all clients again. */
+    static Deployment removeRollbackWindow(Deployment deployment) {
+        return new Deployment(
+                deployment.stream(),
+                deployment.manual(),
+                deployment.pace().withOverrides(null, 0.0),
+                deployment.confirmed(),
+                deployment.isRollback());
+    }
+
     static RuleSetState redirectMigration(RuleSetState state, Deployment deployment) {
         Candidate candidate = state.candidate();
         if (candidate == null) {

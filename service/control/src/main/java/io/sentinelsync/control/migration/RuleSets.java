@@ -448,10 +448,11 @@ public final class RuleSets {
                         return new RuleSetState(policy, stream, null, DeletedCheckpoints.readHighestId(metadataView));
                     }
                     DeploymentMethods.checkHistoryHidden(metadataView, current.get(), stream, policy);
-                    RuleSetState base = RulesHold.findActive(metadataView, name).isPresent()
-                            ? RestoredMigrations.redirectMigration(current.get(), deployment)
-                            : current.get();
-                    RuleSetState state = isNewStream ? addDeployment(base, deployment) : keepStream(base, deployment);
+                    boolean isHeld = RulesHold.findActive(metadataView, name).isPresent();
+                    Deployment paced = isHeld ? RestoredMigrations.removeRollbackWindow(deployment) : deployment;
+                    RuleSetState base =
+                            isHeld ? RestoredMigrations.redirectMigration(current.get(), paced) : current.get();
+                    RuleSetState state = isNewStream ? addDeployment(base, paced) : keepStream(base, paced);
 
                     RuleSetState next = requestPolicy(state, policy, stream.id(), isNewStream, users);
                     return next.equals(current.get()) ? next : next.updateHistory(RulesHistory::withoutRollback);

@@ -91,6 +91,15 @@ class RestoredDeploymentTest {
     }
 
     @Test
+    void keepsNoRollbackWindowForTheRestoredRules() {
+        restoreBackup("stage abort");
+
+        var result = ruleSets.deployRules("north", createRequest("later", true, false, null), 0);
+
+        assertThat(result.nextStep()).isEqualTo("Version 1 is deleted once it has no users.");
+    }
+
+    @Test
     void keepsManualControlIfTheDeploymentAsksForIt() {
         restoreBackup("manual set=50 move=500");
         RuleSetState restored = getState();
