@@ -127,7 +127,11 @@ One machine of 32 cores ran `peak.yaml --scale-down --cold-data 0 --hot-data 0.1
 | 20731 | 21 / 51, 4.3 | 28 / 63, 4.4 | 3a90300c |
 | 20732 | 18 / 34, 3.6 | 28 / 52, 4.4 | 3a90300c |
 | 20733 | 20 / 43, 4.0 | 28 / 51, 4.5 | 3a90300c |
+| 7401 | 19 / 45, 3.9 | 27 / 60, 4.3 | 670a94b2, which has the fixes of stalls and procedures. Another machine |
+| 7402 | 19 / 37, 3.9 | 28 / 48, 4.4 | 670a94b2 |
+| 7403 | 20 / 41, 4.0 | 27 / 58, 4.4 | 670a94b2 |
 
 [Before this work](cost-of-fixes-0.7.md) it was 39 / 69. The median is now 6 to 10 ms above that of 0.6.0, where a write takes 4 ms, with 140 sentinel writes a second against 83.
+The later fixes leave that gap as it was. Their runs miss the workload's 4.2 cores, and two miss its 50 ms.
 
 Four concurrent `updateMany` of 1.5 million documents on MongoDB gave a median of 4.8; 5.9; 4.2 s, against 4.1; 4.9; 4.3 with 0.6.0, alternately on a quiet machine. The source used 12 cores in both.

@@ -156,9 +156,9 @@ class ShardedSourceIT {
                         return false;
                     }));
         }
-        assertThat(events).filteredOn(DocumentChange.class::isInstance).hasSize(100);
-        // The snapshot for the lookup of the insert was on the removed source shard.
-        assertThat(describeOrder(events)).matches("S*W{100}DS+");
+        // The snapshot for the lookup of the insert was on the removed source shard. The mark precedes its likely outcome.
+        assertThat(describeOrder(events)).matches("S*W{100}DWS+");
+        assertThat(describeOrder(omitLikelyWrites(events))).matches("S*W{100}DS+");
 
         assertFailsWith(
                 SourceError.RESUME_TOKEN_EXPIRED, "removed", () -> source.openCursor(STREAM, FILTER, earlierToken));
