@@ -62,7 +62,10 @@ final class CollectionScanner {
     /** For a sample of a twentieth or more, MongoDB reads the whole collection. */
     private static final int MIN_DOCUMENTS_PER_SAMPLE = 21;
 
-    private static final int VISIT_BATCH_SIZE = 2000;
+    private static final int MAX_VISIT_BATCH_SIZE = 2000;
+
+    /** A visitor keeps one batch while the next arrives, and two replies of 16 MiB with their copies exceed a small heap. */
+    private static final long VISIT_BATCH_BYTES = 2 << 20;
 
     /** MongoDB's limit for stored documents. A command may have 200 levels, which include those of its filter. */
     private static final int MAX_QUERIED_KEY_DEPTH = 180;
@@ -341,12 +344,18 @@ final class CollectionScanner {
         BsonDocument find = new BsonDocument("find", new BsonString(CollectionNames.getLocalName(collection)))
                 .append("readConcern", readConcern)
                 .append("maxTimeMS", new BsonInt32(0))
+                .append("batchSize", new BsonInt32(1))
                 .append("comment", new BsonString(streamId.toString()));
         try (var cursor = new CommandCursor(session, database, find)) {
+            long batchSize = 1;
             while (!cursor.isExhausted()) {
-                visitor.accept(cursor.readBatch(new BsonDocument("batchSize", new BsonInt32(VISIT_BATCH_SIZE))).stream()
+                List<Bytes> batch = cursor.readBatch(new BsonDocument("batchSize", new BsonInt32((int) batchSize)));
+                visitor.accept(batch.stream()
                         .map(document -> new ScannedDocument(parseKey(document), document))
                         .toList());
+                long byteCount = batch.stream().mapToLong(Bytes::length).sum();
+                long countInBytes = batch.size() * VISIT_BATCH_BYTES / Math.max(1, byteCount);
+                batchSize = Math.max(1, Math.min(countInBytes, Math.min(4 * batchSize, MAX_VISIT_BATCH_SIZE)));
             }
         }
         return true;

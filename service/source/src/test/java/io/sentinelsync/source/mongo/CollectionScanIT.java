@@ -154,6 +154,21 @@ class CollectionScanIT extends MongoSourceFixture {
     }
 
     @Test
+    void visitsLargeDocumentsInSmallBatches() {
+        server.createCollection(database, "orders")
+                .insertMany(IntStream.range(0, 200)
+                        .mapToObj(id -> new BsonDocument("_id", new BsonInt32(id))
+                                .append("notes", new BsonString("x".repeat(100_000))))
+                        .toList());
+        List<Integer> batchSizes = new ArrayList<>();
+
+        source.visitDocuments(STREAM.getStreamId(), "orders", sentinel -> true, batch -> batchSizes.add(batch.size()));
+
+        assertThat(batchSizes).allMatch(size -> size <= 21);
+        assertThat(batchSizes.stream().mapToInt(Integer::intValue).sum()).isEqualTo(200);
+    }
+
+    @Test
     void visitsDocumentsWithoutTimeLimitForWholeCursor() {
         server.createCollection(database, "orders")
                 .insertMany(IntStream.range(0, 500)

@@ -156,7 +156,8 @@ class ShardedSourceIT {
                         return false;
                     }));
         }
-        // The snapshot for the lookup of the insert was on the removed source shard. The mark precedes its likely outcome.
+        // The snapshot for the lookup of the insert was on the removed source shard. The mark precedes its likely
+        // outcome.
         assertThat(describeOrder(events)).matches("S*W{100}DWS+");
         assertThat(describeOrder(omitLikelyWrites(events))).matches("S*W{100}DS+");
 
