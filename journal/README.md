@@ -340,6 +340,7 @@ Put a new entry into the directory of its topic, and add it to this index.
 - [Updates during a re-snapshot filled the disk that it needed](bugs/storage/bug-snapshot-keeps-every-version.md)
 - [A user who was granted a bucket could download its replaced and deleted rows](bugs/storage/bug-superseded-rows-reach-new-reader.md)
 - [`verify` filled the disk](bugs/storage/bug-verification-fills-disk.md)
+- [The faster `verify` exhausted a small heap](bugs/storage/bug-verify-exhausts-heap.md)
 - [`verify` reported false differences](bugs/storage/bug-verify-reports-absent-documents.md)
 - [`verify` could not find documents that the snapshot's scan omits](bugs/storage/bug-verify-shares-snapshot-scan.md)
 - [`verify` never finished on a large collection](bugs/storage/bug-verify-time-limit.md)

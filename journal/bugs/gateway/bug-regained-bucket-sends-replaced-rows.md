@@ -6,3 +6,4 @@
 - **Fix.** Every new resolution ends that state, because access cannot change without one. The next transfer then omits superseded versions, as a connection's first one does.
 - **Test.** `SessionTest.sendsNoSupersededVersionToStalledClientThatLostAndRegainedTheBucket`.
 - **Cost.** After a change of its lookups, a client's next checkpoint searches its changed buckets for superseded rows, and can need a storage read.
+  It also omits them from buckets that the user never lost: a second tester got 14,160 of 42,480 versions, with the same rows at each checkpoint. P1 now says so.

@@ -8,3 +8,4 @@
 - **Tests.** `RulesChangeTest.keepsAnsweringDuringBackgroundScanAfterAnotherCollectionIsReplaced`.
 - **Cost.** The chunks in progress are read again.
 - **Limits.** The log does not tell the two kinds apart, so a leader that starts during the re-snapshot waits for both. On DocumentDB, checkpoints wait for a background scan anyway.
+- **Open.** An independent model tester found that a deferred change in place also ends the suspension: 17 s against 0.2 s. Deferring it further was rejected by reading, because new rules can be the remedy for a stalled re-snapshot. `keepsAnsweringAfterReplacementWhileChangeAwaitsBackgroundScan` is expected to fail.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes the rules of a stream in place. It reads the large collection {@code orders} throughout. */
 @ParameterizedClass(name = "seed={0}")
@@ -210,6 +211,19 @@ class RulesChangeTest {
 
     @Test
     void keepsAnsweringDuringBackgroundScanAfterAnotherCollectionIsReplaced() {
+        assertAnswersAfterReplacementDuringBackgroundScan(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A re-snapshot admits the deferred change, whose leader waits for the suspended ranges too.",
+            withExceptions = AssertionError.class)
+    void keepsAnsweringAfterReplacementWhileChangeAwaitsBackgroundScan() {
+        assertAnswersAfterReplacementDuringBackgroundScan(
+                () -> stream.changeRules(WITH_LOGS, Map.of(ORDERS, SECOND_OWNER)));
+    }
+
+    private void assertAnswersAfterReplacementDuringBackgroundScan(Runnable duringScan) {
         simulation.source.hasSilentChanges = false;
         simulation.source.putDocument("replacement", 0, FIRST_OWNER, false);
         stream.changeRules(WITH_LOGS, Map.of());
@@ -217,6 +231,7 @@ class RulesChangeTest {
         simulation.workers.forEach(worker -> worker.unreadableCollections.add(LOGS));
         simulation.source.putDocument(LOGS, 0, FIRST_OWNER, false);
         simulation.runUntil(() -> !stream.getScanPlan().ranges().isEmpty());
+        duringScan.run();
         long earlierNonce = stream.requestCheckpoint();
         loop.runFor(Duration.ofSeconds(2));
         checkState(stream.checker.isAnswered(earlierNonce), "The scan of collection=logs delays answers.");
