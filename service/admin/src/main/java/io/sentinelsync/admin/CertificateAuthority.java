@@ -76,7 +76,6 @@ public final class CertificateAuthority {
     }
 
     private Map<String, Path> writeFiles(String name, List<String> hosts, Duration validity) throws IOException {
-        checkArgument(validity.compareTo(Duration.ZERO) > 0, "--validity must be positive. Nothing has changed.");
         for (String host : hosts) {
             checkArgument(
                     InetAddresses.isInetAddress(host) || host.matches("(\\*\\.)?[\\w.-]+"),

@@ -1,5 +1,7 @@
 package io.sentinelsync.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.sentinelsync.admin.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +52,7 @@ public final class CertificatesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        checkArgument(validity.compareTo(Duration.ZERO) > 0, "--validity must be positive. Nothing has changed.");
         var authority = new CertificateAuthority(outputDirectory);
         if (replacesExisting) {
             authority.renewCertificate(name, hosts, validity);
